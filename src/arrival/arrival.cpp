@@ -30,14 +30,17 @@ Values Values::decode(ByteReader& in) {
 
 void Completer::encode(ByteWriter& out) const {
   encode_identity(*this, out);
-  out.id(held_by);
+  out.varint(raw(held_by) << 1 | (busy_until_ns != 0 ? 1U : 0U));
+  if (busy_until_ns != 0) out.zigzag(busy_until_ns);
   out.zigzag(held_ns);
   stalls.encode(out);
 }
 
 Completer Completer::decode(ByteReader& in) {
   Completer completer = decode_identity(in);
-  completer.held_by = in.node();
+  const std::uint32_t header = in.at_most(2 * kMaxNodes - 1);
+  completer.held_by = NodeId{header >> 1};
+  if ((header & 1) != 0) completer.busy_until_ns = in.span_ns();
   completer.held_ns = in.span_ns();
   completer.stalls = Stalls::decode(in);
   return completer;

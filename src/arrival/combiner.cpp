@@ -157,7 +157,14 @@ void Combiner::pass_on(Generation generation, Slot& slot) {
     // A root that waits for an earlier generation is not sitting on this one.
     const Nanos held_ns = now - std::max(slot.completed, triggered_);
     Completer& completer = attribution->waited_on;
-    judge_->held(held_ns, completer.stalls);
+    const BusyTime busy = listener_.busy_since(now - held_ns);
+    const Nanos stalled_ns = held_ns - std::min(busy.usual_ns, held_ns);
+    if (busy.late_op != OpId{} && 2 * busy.excess_ns >= stalled_ns) {
+      completer.arrival = {post_.self(), busy.late_op};
+      completer.precondition = {};
+      completer.ready_ns = completer.busy_until_ns = busy.late_end_ns;
+    }
+    judge_->held(stalled_ns, completer.stalls);
     if (held_ns > completer.held_ns) {
       completer.held_by = post_.self();
       completer.held_ns = held_ns;
@@ -238,6 +245,15 @@ bool Combiner::awaits(Generation generation, NodeId child) const {
   return place != children_.end() && generation >= open_ &&
          (found == slots_.end() ||
           !found->second.arrived[static_cast<std::size_t>(place - children_.begin())]);
+}
+
+Generation Combiner::first_unpassed() const {
+  Generation first = open_;
+  for (auto one = slots_.begin(); one != slots_.end() && one->first == first && one->second.passed;
+       ++one) {
+    ++first;
+  }
+  return first;
 }
 
 std::vector<NodeId> Combiner::missing(Generation generation) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "arrival/arrival.h"
+#include "arrival/busy_time.h"
 #include "arrival/judge.h"
 #include "arrival/layout.h"
 #include "arrival/tie_overflow.h"
@@ -46,6 +47,8 @@ class Combiner {
                              LocalTime now) = 0;
     // Follows each on_complete whose standings have a tie overflow.
     virtual void on_tie_overflow(Generation generation, const NodeSet& nodes) = 0;
+    // On any node: what has kept it from reading since then.
+    virtual BusyTime busy_since(LocalTime /*time*/) { return {}; }
   };
 
   // `judge` is null with profiling off. Everything handed in must outlive the combiner.
@@ -70,6 +73,7 @@ class Combiner {
   // This node's latest arrival there so far, with profiling on.
   [[nodiscard]] std::optional<Candidate> own_latest(Generation generation) const;
   [[nodiscard]] bool awaits(Generation generation, NodeId child) const;
+  [[nodiscard]] Generation first_unpassed() const;
   // This node and its children, as far as they have not arrived.
   [[nodiscard]] std::vector<NodeId> missing(Generation generation) const;
 

@@ -19,10 +19,12 @@ class MissingArrivals {
   // The members that a node of the tree and those below it serve.
   using MembersBelow = std::function<NodeSet(NodeId)>;
 
-  // Reports are messages of type `waiting`, which begin with the 64 bits of `id`.
+  // Reports are messages of type `waiting`, which begin with the 64 bits of `id`. If arrivals
+  // `may_lie_unread` at a parent, each node reviews the first generation that it has yet to pass on,
+  // and always reports, since that tells which ones it has.
   MissingArrivals(BarrierId id, std::optional<NodeId> parent, MembersBelow members_below,
-                  Post& post)
-      : id_(id), parent_(parent), members_below_(std::move(members_below)), post_(post) {}
+                  Post& post, bool may_lie_unread = false)
+      : id_(id), parent_(parent), members_below_(std::move(members_below)), post_(post), may_lie_unread_(may_lie_unread) {}
 
   // Takes a message from after its id. Call review() next.
   void on_report(NodeId child, ByteReader& in);
@@ -46,6 +48,7 @@ class MissingArrivals {
   std::optional<NodeId> parent_;
   MembersBelow members_below_;
   Post& post_;
+  bool may_lie_unread_;
   std::map<NodeId, Report> reports_;
   std::optional<Report> told_;
 };

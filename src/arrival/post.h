@@ -7,6 +7,7 @@
 #include "arrival/holdups.h"
 #include "base/bytes.h"
 #include "clock/bracket.h"
+#include "clock/pause_detector.h"
 #include "record/message.h"
 
 namespace lastin {
@@ -18,10 +19,15 @@ struct Envelope {
   const Bracket* bracket;            // Of the edge with `from`. It lives as long as the Post.
   bool far = false;                  // From another host.
   const Holdups* holdups = nullptr;  // Of that edge too, if lastin carried the message.
+  const PauseDetector* pauses = nullptr;  // This node's, if the message is the application's too.
 
   // The part of the message's way for which this node kept it from coming.
   [[nodiscard]] Nanos held_up_ns(Nanos transit_ns) const {
-    return holdups != nullptr ? holdups->within_ns(transit_ns, received) : 0;
+    // Twice the longest time between two resends.
+    constexpr Nanos kResentNs = 800 * kMilli;
+    return std::max(
+        holdups != nullptr ? holdups->within_ns(transit_ns, received) : 0,
+        pauses != nullptr ? pauses->kept_out_ns(received - transit_ns, received, kResentNs) : 0);
   }
 };
 

@@ -50,14 +50,14 @@ Trigger Relay::decode(const Envelope& envelope, ByteReader& in) {
   return trigger;
 }
 
-void Relay::pass_on(const Trigger& trigger) {
+void Relay::pass_on(const Trigger& trigger, Nanos busy_ns) {
   if (!listeners_.empty()) {
     Descent descent = trigger.descent;
     LocalTime now;
     if (judge_ != nullptr) {
       now = post_.now();
       descent.elapsed_ns += now - trigger.at;
-      judge_->held(now - trigger.at, descent.down);
+      judge_->held(now - trigger.at - std::min(busy_ns, now - trigger.at), descent.down);
     }
     const std::string_view message = compose(trigger.generation, trigger.outcome, descent, now);
     for (const NodeId listener : listeners_) post_.send_stamped(listener, message, now);

@@ -44,7 +44,8 @@ class Relay {
   void add_listener(NodeId node);
   // Takes a message from after its barrier id. The result points into it.
   Trigger decode(const Envelope& envelope, ByteReader& in);
-  void pass_on(const Trigger& trigger);
+  // For `busy_ns` of the time since it came, ordinary ops kept this node from reading it.
+  void pass_on(const Trigger& trigger, Nanos busy_ns = 0);
 
   [[nodiscard]] bool has_triggered(Generation generation) const {
     return latest_ && generation <= *latest_;

@@ -34,6 +34,23 @@ class PauseDetector {
     return sum_ns;
   }
 
+  // A stop may have begun this long before the time from which it is sure.
+  [[nodiscard]] Nanos period_ns() const { return period_ns_; }
+
+  // For how much of its way a message was kept from coming by a stop. A full socket drops it, and
+  // it is sent again within `resend_ns` of the waking.
+  [[nodiscard]] Nanos kept_out_ns(LocalTime sent, LocalTime received, Nanos resend_ns) const {
+    Nanos most_ns = 0;
+    for (const auto& [stopped, woke] : stops_) {
+      if (woke - stopped < period_ns_ + kLeastSureNs || woke <= sent || received <= woke) continue;
+      const LocalTime from = std::max(sent, stopped);
+      // It is only a slow message if it left as the stop was nearly over.
+      const bool resent = received - woke <= resend_ns && woke - from >= kLeastSureNs;
+      most_ns = std::max(most_ns, (resent ? received : woke) - from);
+    }
+    return most_ns;
+  }
+
   // Only a node whose application reads its messages, and says when they came, beats this often.
   [[nodiscard]] bool watches_a_reader() const { return period_ns_ < kLeastSureNs; }
 

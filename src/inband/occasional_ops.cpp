@@ -9,6 +9,8 @@
 namespace lastin {
 namespace {
 
+constexpr std::size_t kMostParts = 64;
+
 // On the paths' common time.
 Nanos end_of(const RingEntry& run) { return run.summary.end.at_ns; }
 Nanos middle_of(const RingEntry& run) { return end_of(run) - run.duration_ns / 2; }
@@ -20,13 +22,16 @@ bool is_occasional(Ring& ring, const RingEntry& run, const Kind& queued, Nanos l
   if (run.duration_ns < kLeastJudgedNs) return false;
   std::size_t arrivals = 0;
   std::size_t runs = 0;
+  std::size_t parts = 1;
   for (std::uint64_t id = raw(run.id) - 1;; --id) {
     const RingEntry* entry = ring.find(OpId{id});
     const bool many_steps = std::min(arrivals, runs) >= kOccasionalSteps;
     if (entry == nullptr) return many_steps;
     if (many_steps && (least_pause_ns == 0 || begin_of(run) - end_of(*entry) >= least_pause_ns))
       return true;
-    if (entry->kind == run.kind) return false;
+    // With no arrival between them, runs are parts of one occasion.
+    if (entry->kind == run.kind && (arrivals + entry->arrived > 0 || ++parts > kMostParts))
+      return false;
     if (middle_of(*entry) > begin_of(run) && begin_of(*entry) < end_of(run)) continue;
     arrivals += entry->arrived;
     runs += entry->kind == &queued ? 1 : 0;

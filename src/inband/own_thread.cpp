@@ -7,12 +7,15 @@
 #include <bit>
 #include <utility>
 
+#include "blame/cause.h"
 #include "blame/cause_sum.h"
 
 namespace lastin {
 namespace {
 
 constexpr Nanos kLeastLinkNs = 20 * kMicro;
+// A call that comes this close to an op's end may be that of a thread which the op woke.
+constexpr Nanos kWakingNs = kMilli;
 
 // Unlike a thread's id, it is never used again.
 std::uint64_t thread_serial() {
@@ -20,6 +23,8 @@ std::uint64_t thread_serial() {
   thread_local const std::uint64_t serial = ++threads;
   return serial;
 }
+
+bool wakes_a_thread(const Kind& op) { return 4 * op.followed_runs > op.ended_runs(); }
 
 bool is_wait(std::uint64_t subject) { return subject == kWaitCall || subject == kMessageWaitCall; }
 
@@ -51,11 +56,17 @@ bool OwnThread::Thread::works_with(const Thread& other) const {
   return (subjects.empty() && other.subjects.empty()) || shares[other.slot];
 }
 
-OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
+bool OwnThread::was_born_long_after(LocalTime time, LocalTime now) const {
+  constexpr Nanos kLongNs = 10 * kMilli;
+  return age_ns_ != nullptr && now - time > kLongNs && now - time > kLongNs + age_ns_();
+}
+
+OwnThread::Thread& OwnThread::caller(std::uint64_t subject, LocalTime now) {
   const std::uint64_t serial = thread_serial();
   if (leader_->serial == 0) leader_->serial = serial;
-  if (const auto known = std::ranges::find(threads_, serial, &Thread::serial);
-      known != threads_.end()) {
+  const auto known = std::ranges::find(threads_, serial, &Thread::serial);
+  const bool is_new = known == threads_.end();
+  if (!is_new) {
     threads_.splice(threads_.begin(), threads_, known);
   } else {
     std::size_t slot = threads_.size();
@@ -87,6 +98,8 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
     before = &other;
     break;
   }
+  if (is_new && before->since < leader_->since && was_born_long_after(before->since, now))
+    before = leader_;
   if (before != nullptr && thread.since < before->since) {
     thread.previous_subject = before->previous_subject;
     thread.waits_since = before->waits_since;
@@ -164,6 +177,29 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   return kind;
 }
 
+void OwnThread::waited_for(const Origin& event) {
+  if (Kind* const op = tracer_.kind_ended_by(event)) op->waiter = thread_serial();
+}
+
+void OwnThread::op_ended(Kind& kind, const Origin& end) {
+  const bool followed = end.at - called_ < kWakingNs;
+  kind.followed_runs += followed ? 1 : 0;
+  unfollowed_ = {followed ? nullptr : &kind, end.at};
+  notice(end, false);
+}
+
+// A thread that an op's last statement wakes can be quicker than the op is to return.
+void OwnThread::notice_unended_ops(const Thread& thread, const Kind& kind, LocalTime now) {
+  const std::optional<Baseline>& baseline = kind.durations.baseline();
+  if (!baseline || now - thread.since < baseline->limit_ns() + kLeastJudgedNs) return;
+  for (const auto& [op, ready, began] : running_) {
+    if (op == nullptr || op->waiter == thread.serial || !wakes_a_thread(*op)) continue;
+    const std::optional<Baseline>& usual = op->durations.baseline();
+    if (usual && now - began > usual->median_ns / 2)
+      notice(tracer_.record_so_far(*op, *ready, began, now), false);
+  }
+}
+
 // An unusual stretch that ends soon after an event which was late by about as much was spent
 // polling for that event, or blocked on something that it released.
 bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime now) const {
@@ -171,8 +207,12 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
   const Nanos stretch_ns = now - thread.since;
   if (delayed_.at <= thread.since || !baseline || !baseline->unusual(stretch_ns)) return false;
   const Nanos half_ns = (stretch_ns - baseline->median_ns) / 2;
-  return delayed_.summary.end.excess_ns - thread.origin.summary.end.excess_ns >= half_ns &&
-         now - delayed_.at <= baseline->median_ns + half_ns;
+  if (delayed_.summary.end.excess_ns - thread.origin.summary.end.excess_ns < half_ns) return false;
+  const Kind* const op = polled_.at > thread.since ? nullptr : tracer_.kind_ended_by(delayed_);
+  // Then it learns of such an op from lastin, and not by means of its own.
+  if (op != nullptr && op->waiter == thread.serial) return false;
+  const bool may_be_chance = op != nullptr && !wakes_a_thread(*op);
+  return now - delayed_.at <= baseline->median_ns + (may_be_chance ? half_ns / 4 : half_ns);
 }
 
 // A stretch keeps its place whether or not it had to poll, and its link begins after the last wait.
@@ -188,7 +228,10 @@ Nanos OwnThread::skip_polling(Thread& thread, Kind& kind, LocalTime now) {
 }
 
 const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
-  Thread& thread = caller(subject);
+  Thread& thread = caller(subject, now);
+  if (Kind* const op = std::exchange(unfollowed_.first, nullptr))
+    op->followed_runs += now - unfollowed_.second < kWakingNs ? 1 : 0;
+  called_ = now;
   // Those that it found waiting, and that it now waits with, are not taking turns with it.
   if (is_wait(subject)) {
     thread.waits = true;
@@ -199,6 +242,7 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   Kind& kind = kind_of(thread, subject);
   Nanos earlier_ns =
       polled_.at > thread.since && polls_ != nullptr ? skip_polling(thread, kind, now) : 0;
+  notice_unended_ops(thread, kind, now);
   if (only_waited(thread, kind, now)) {
     thread.go_on(delayed_, delayed_.at);
   } else if (!kind.durations.baseline() && polled_.at > thread.since) {
@@ -237,7 +281,8 @@ void OwnThread::wait(bool blocks, LocalTime now, std::optional<NodeId> sender) {
 
 void OwnThread::resume(const Origin& event, LocalTime now) {
   leader_ =
-      &caller(event.release.by == DelayedBy::barrier ? raw(event.release.barrier) : kWaitCall);
+      &caller(event.release.by == DelayedBy::barrier ? raw(event.release.barrier) : kWaitCall, now);
+  waited_for(event);
   leader_->waits = true;
   blocked_.reset(leader_->slot);
   leader_->blocked_at_call.reset();

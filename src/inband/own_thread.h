@@ -41,8 +41,11 @@ class OwnThread {
   // Takes those of the calling thread since that time.
   using PollSource = std::optional<PolledWaits> (*)(LocalTime since);
 
-  OwnThread(Tracer& tracer, LocalTime start, PollSource polls = nullptr)
-      : tracer_(tracer), polls_(polls), threads_{{.origin = {.at = start}, .since = start}} {}
+  // The most that the calling thread's age can be.
+  using AgeSource = Nanos (*)();
+
+  OwnThread(Tracer& tracer, const Origin& start, PollSource polls = nullptr, AgeSource age_ns = nullptr)
+      : tracer_(tracer), polls_(polls), age_ns_(age_ns), running_(tracer.workers()), threads_{{.origin = start, .since = start.at}} {}
 
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.
@@ -51,6 +54,15 @@ class OwnThread {
   void wait(bool blocks, LocalTime now, std::optional<NodeId> sender = {});
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
+  // It has called wait() for that, whether or not it had to block.
+  void waited_for(const Origin& event);
+  // For each op on a worker. `ready` must stay valid until it has returned. It has ended only
+  // if it did not fail.
+  void op_began(std::size_t worker, Kind& kind, const Origin& ready, LocalTime now) {
+    running_[worker] = {&kind, &ready, now};
+  }
+  void op_returned(std::size_t worker) { running_[worker] = {}; }
+  void op_ended(Kind& kind, const Origin& end);
   // For each event of the node, in case a thread waits for it by means of its own.
   void notice(const Origin& event, bool polled) {
     // No thread can learn of a message without asking for it.
@@ -113,15 +125,28 @@ class OwnThread {
     void come_round(std::size_t slot);
   };
 
-  Thread& caller(std::uint64_t subject);
+  struct Running {
+    Kind* kind = nullptr;
+    const Origin* ready = nullptr;
+    LocalTime began;
+  };
+
+  [[nodiscard]] bool was_born_long_after(LocalTime time, LocalTime now) const;
+  Thread& caller(std::uint64_t subject, LocalTime now);
   [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
   bool completes_team(const Thread& thread, std::uint64_t subject);
   Kind& kind_of(Thread& thread, std::uint64_t subject);
+  void notice_unended_ops(const Thread& thread, const Kind& kind, LocalTime now);
   [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
   Nanos skip_polling(Thread& thread, Kind& kind, LocalTime now);
 
   Tracer& tracer_;
   PollSource polls_;
+  AgeSource age_ns_;
+  std::vector<Running> running_;  // By worker.
+  // The latest op, unless a call has followed it, and when it ended.
+  std::pair<Kind*, LocalTime> unfollowed_;
+  LocalTime called_{std::numeric_limits<Nanos>::min() / 2};
   std::unordered_map<const Kind*, Nanos> before_polling_ns_;  // In its latest stretch that polled.
   std::uint64_t forgotten_serial_ = 0;                        // The highest.
   std::unordered_map<std::uint64_t, Kind*> places_;

@@ -172,6 +172,12 @@ std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
   return std::nullopt;
 }
 
+Nanos PeerCheck::end_ns_of(const Chain& chain, const Record& record) const {
+  const Link& head = chain.links.front();
+  const WaitedOn& waited = record.waited_on.value();
+  return head.node == waited.node && head.op_id == waited.op_id ? waited_end_ns_ : path_end_ns_;
+}
+
 void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
                               Nanos end_ns) {
   const Chain& chain = record.chains[index];
@@ -211,9 +217,10 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
 }
 
 void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail> tails,
-                                Nanos path_end_ns, Nanos since_ns) {
+                                Nanos path_end_ns, Nanos waited_end_ns, Nanos since_ns) {
   since_ns_ = since_ns;
   path_end_ns_ = path_end_ns;
+  waited_end_ns_ = waited_end_ns;
   generation_ = record.generation;
   triggered_ns_ = record.triggered_ns;
   suspects_.clear();
@@ -225,7 +232,7 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
     const NodeId head = record.chains[i].links.front().node;
     // The chain of a mere tie holds no cause.
     if (i == 0 || head == record.waited_on.value().node) {
-      list_suspects(record, i, tails[i], path_end_ns);
+      list_suspects(record, i, tails[i], end_ns_of(record.chains[i], record));
     }
   }
   for (const Suspect& suspect : suspects_) {
@@ -298,7 +305,7 @@ void PeerCheck::ask_about_wait(const Cause& cause, const Record& record) {
                             raw(std::max(cause.node, cause.peer)) < layout_.nodes() &&
                             layout_.same_host(cause.node, cause.peer);
   if (!near_message && (cause.kind != CauseKind::relay || cause.node != link.node)) return;
-  Nanos end_ns = path_end_ns_;
+  Nanos end_ns = end_ns_of(record.chains.front(), record);
   for (const Link& later : std::span(links).first(*cause.link)) end_ns = before_ns(later, end_ns);
   Inquiry::Wait wait{*cause.link, cause.kind};
   for (const Stall& stall : link.stalls) {

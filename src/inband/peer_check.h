@@ -25,9 +25,9 @@ class PeerCheck {
         post_(post) {}
 
   // These four in turn, the second and the last once no answer is awaited. First, for a record
-  // with its chains, whose path runs from `since_ns` to `path_end_ns`: about the links with no
+  // with its chains, whose path runs from `since_ns` to `path_end_ns`, or to `waited_end_ns` on that of `waited_on`: about the links with no
   // baseline.
-  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns,
+  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns, Nanos waited_end_ns,
                        Nanos since_ns);
   void judge_links(Record& record) const;
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
@@ -115,6 +115,7 @@ class PeerCheck {
     Nanos next_search_ns = 0;
   };
 
+  [[nodiscard]] Nanos end_ns_of(const Chain& chain, const Record& record) const;
   void list_suspects(const Record& record, std::size_t index, const ChainTail& tail, Nanos end_ns);
   void ask_about_more_links();
   Recent& recent_of(const Suspect& suspect);
@@ -156,6 +157,7 @@ class PeerCheck {
   Nanos triggered_ns_ = 0;
   Nanos since_ns_ = 0;
   Nanos path_end_ns_ = 0;
+  Nanos waited_end_ns_ = 0;
   std::vector<Suspect> suspects_;
   std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
   std::vector<Inquiry> inquiries_;

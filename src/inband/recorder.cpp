@@ -7,6 +7,7 @@
 
 #include "blame/cause_parts.h"
 #include "inband/arrival_ops.h"
+#include "inband/hidden_delays.h"
 #include "record/reason.h"
 
 namespace lastin {
@@ -121,7 +122,12 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
                       waited.arrival.op,   waited.precondition,
                       waited.ready_ns,     waited.held_by,
                       waited.held_ns};
-  draft.way_up = waited.stalls;
+  draft.waited_end_ns = waited.busy_until_ns != 0 ? waited.busy_until_ns : draft.path_end_ns;
+  for (const Stall& stall : waited.stalls.all()) {
+    const bool is_the_op = waited.busy_until_ns != 0 && stall.kind == CauseKind::relay &&
+                           stall.node == waited.arrival.node;
+    if (!is_the_op) draft.way_up.add(stall);
+  }
   draft.heads[chains] = waited.arrival;
   while (draft.heads[draft.waited_chain] != waited.arrival) ++draft.waited_chain;
   chains = std::max<std::size_t>(chains, draft.waited_chain + 1);
@@ -283,15 +289,16 @@ void Recorder::take_chains(Draft& draft) {
   draft.has_chains = true;
   record.chains.reserve(draft.chain_count);
   for (Assembly& chain : draft.chains()) {
-    tails_[record.chains.size()] = chain.take_tail();
-    record.chains.push_back(chain.take());
+    const ChainTail& tail = tails_[record.chains.size()] = chain.take_tail();
+    Chain& taken = record.chains.emplace_back(chain.take());
+    unmark_hidden_delays(taken, taken.links.size() - tail.folded.size());
   }
   record.waited_on.value().op = record.chains[draft.waited_chain].links.front().op;
   // Records wait for their answers in turn, which must not take longer than they took to come.
   const bool has_time = overdrawn_ns_ <= record.duration_ns;
   peers_.set_has_time(has_time);
   senders_.set_has_time(has_time);
-  peers_.ask_about_links(record, tails_, draft.path_end_ns, draft.since.at_ns);
+  peers_.ask_about_links(record, tails_, draft.path_end_ns, draft.waited_end_ns, draft.since.at_ns);
   await_peers(draft);
 }
 
@@ -308,6 +315,20 @@ void Recorder::await_peers(const Draft& draft) {
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }
 
+// Of the chain that has the causes.
+std::vector<Nanos> Recorder::folded_ages_ns(const Draft& draft) const {
+  const Link& head = draft.record.chains.front().links.front();
+  std::vector<Nanos> ages_ns;
+  for (std::size_t chain = 0; chain < draft.chain_count; ++chain) {
+    if (draft.heads[chain] != OpRef{head.node, head.op_id}) continue;
+    const Nanos end_ns = chain == draft.waited_chain ? draft.waited_end_ns : draft.path_end_ns;
+    for (const Outlier& outlier : tails_[chain].folded)
+      ages_ns.push_back(std::max<Nanos>(end_ns - outlier.end.at_ns, 0));
+    break;
+  }
+  return ages_ns;
+}
+
 bool Recorder::conclude(Draft& draft) {
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers()) return false;
@@ -319,7 +340,7 @@ bool Recorder::conclude(Draft& draft) {
   }
   draft.has_causes = true;
   if (record.cause) peers_.ask_about_causes(record, behind(draft));
-  senders_.ask(record, draft.way_up, draft.triggered, behind(draft));
+  senders_.ask(record, draft.way_up, draft.triggered, behind(draft), folded_ages_ns(draft));
   await_peers(draft);
   return hand_over(record);
 }

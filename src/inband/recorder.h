@@ -90,6 +90,7 @@ class Recorder {
     PathPosition since;
     LocalTime triggered;
     Nanos path_end_ns = 0;
+    Nanos waited_end_ns = 0;  // The same for the chain of `waited_on`.
     Nanos unexplained_ns = 0;  // These two as in Walk.
     Nanos recent_steps_ns = 0;
     // Without a walk, the ops that these two arrivals came from.
@@ -108,6 +109,7 @@ class Recorder {
   [[nodiscard]] bool crowded() const { return drafts_.size() > capacity_ / 4; }
   bool behind(const Draft& draft);
   void await_peers(const Draft& draft);
+  [[nodiscard]] std::vector<Nanos> folded_ages_ns(const Draft& draft) const;
   bool conclude(Draft& draft);
   bool hand_over(Record& record);
   void save(Record& record);

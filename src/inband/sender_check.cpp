@@ -40,12 +40,15 @@ void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
 
 // The run or the wait of which the cause is a part, on the root's clock.
 Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
-                 LocalTime triggered) {
+                 LocalTime triggered, std::span<const Nanos> folded_ages_ns) {
   // Unsigned, since a damaged message can hold any times.
   std::uint64_t from_age_ns = 0;
   std::uint64_t to_age_ns = 0;
   for (const Stall& stall : way_up.all()) from_age_ns += stall.duration_ns;
+  const std::uint64_t arrival_age_ns = from_age_ns;
+  const std::size_t walked = chain.links.size() - folded_ages_ns.size();
   for (std::size_t i = 0; cause.link && i <= *cause.link; ++i) {
+    if (i >= walked) from_age_ns = arrival_age_ns + folded_ages_ns[i - walked];
     to_age_ns = from_age_ns + chain.links[i].duration_ns;
     from_age_ns = to_age_ns + chain.links[i].wait_ns;
   }
@@ -126,7 +129,8 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
   ++(role == Role::brief_sender ? brief_unanswered_ : unanswered_);
 }
 
-void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
+void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind,
+ std::span<const Nanos> folded_ages_ns) {
   unanswered_ = brief_unanswered_ = 0;
   witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
   if (record.cause) asked_at_ = post_.now();
@@ -142,10 +146,11 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       put_down_to(CauseKind::unknown, cause.peer, cause, record);
     const bool rests = !has_time_ || (behind && asked_at_ < rests_until_);
     if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
-    const Interval time = time_of(cause, record.chains.front(), way_up, triggered);
+    const Interval time = time_of(cause, record.chains.front(), way_up, triggered, folded_ages_ns);
     const Nanos stopped_ns =
         brief || layout_.nodes() == 1 ? 0 : pauses_.stopped_ns(time.earliest, time.latest);
-    const bool root_stood_still = stopped_ns >= std::min(cause.excess_ns() / 2, kLongDelayNs);
+    const bool root_stood_still =
+        stopped_ns > 0 && stopped_ns + pauses_.period_ns() >= std::min(cause.excess_ns() / 2, kLongDelayNs);
     if (!has_time_) {
       if (cause.kind != CauseKind::op && (far || root_stood_still))
         put_down_to(CauseKind::unknown, cause.peer, cause, record);
@@ -185,8 +190,10 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
     auto& [awaited, least_ns, job_paused_ns, runner_stopped_ns] = witnesses_.at(index);
     least_ns = std::min(least_ns, stopped_ns);
     if (--awaited > 0) return;
-    job_paused_ns = least_ns + std::min(least_ns, kUnseenPauseNs);
-    if (cause.kind != CauseKind::op && stood_still(least_ns, cause)) charge_to_all(cause, record);
+    const Nanos unseen_ns = least_ns > 0 ? pauses_.period_ns() : 0;
+    job_paused_ns = least_ns + std::max(std::min(least_ns, kUnseenPauseNs), unseen_ns);
+    if (cause.kind != CauseKind::op && stood_still(least_ns + unseen_ns, cause))
+      charge_to_all(cause, record);
     return;
   }
   // A pause that only held the question up could pass for a brief delay's.

@@ -37,7 +37,10 @@ class SenderCheck {
   // Puts each of the record's causes that is a message between hosts down to its link, and asks
   // about those of a millisecond or more. `way_up` is what the last arrival met just before
   // `triggered`. Records that are `behind` wait for brief delays' answers half of the time at most.
-  void ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind);
+  // Each link that the chain's fold lists ended as long before the last arrival as
+  // `folded_ages_ns` says.
+  void ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind,
+           std::span<const Nanos> folded_ages_ns = {});
   // Takes an answer, after its barrier's id, and charges a sender that was paused.
   void on_answer(Record& record, ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0 || awaits_brief_answers(); }

@@ -66,6 +66,11 @@ const Kind* Tracer::find_kind(KindId id) const {
   return found == kinds_.end() ? nullptr : &found->second;
 }
 
+Kind* Tracer::kind_ended_by(const Origin& origin) {
+  const RingEntry* entry = origin.ends_op() ? ring_.find(origin.release.from.op) : nullptr;
+  return entry != nullptr ? &kinds_.at(entry->kind->id) : nullptr;
+}
+
 Kind& Tracer::unjudged(std::string_view name) {
   Kind& found = kind(name);
   found.judged = false;
@@ -93,19 +98,34 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
                 trigger.at - descent.late_ns,
                 descent.elapsed_ns,
                 descent.summary};
-  if (!descent.up.all().empty() || !descent.down.all().empty()) {
-    origin.release.stalls = kept(WaitStalls{descent.up, descent.down});
-    origin.summary.end.at_ns += descent.elapsed_ns;
-    add_outliers(descent.down, origin.release.from.op, origin.summary);
-    origin.summary.end.at_ns -= descent.elapsed_ns;
-  }
+  add_stalls(descent.up, descent.down, origin);
   return origin;
+}
+
+void Tracer::add_stalls(const Stalls& up, const Stalls& down, Origin& origin) {
+  if (up.all().empty() && down.all().empty()) return;
+  origin.release.stalls = kept(WaitStalls{up, down});
+  origin.summary.end.at_ns += origin.elapsed_ns;
+  add_outliers(down, origin.release.from.op, origin.summary);
+  origin.summary.end.at_ns -= origin.elapsed_ns;
 }
 
 Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
                       Nanos earlier_ns) {
-  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, earlier_ns);
+  const RingEntry& entry = add_link(kind, kind.waits, ready, nullptr, {}, began, ended, earlier_ns);
   return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
+}
+
+Origin Tracer::record_so_far(Kind& kind, const Origin& ready, LocalTime began, LocalTime now) {
+  const bool judged = std::exchange(kind.judged, false);
+  Origin end = record(kind, ready, began, now);
+  kind.judged = judged;
+  return end;
+}
+
+Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, LocalTime now) {
+  const RingEntry& entry = add_link(kind, judge, ready, nullptr, {}, now, now);
+  return {{DelayedBy::event, {self_, entry.id}}, now, 0, entry.summary};
 }
 
 // In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
@@ -123,7 +143,7 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
     const Nanos queued_ns = began - ready.at;
     if (hog && queued_ns <= std::ranges::min(kind.queued_ns) + WorkerLog::kLeastCostNs) hog.reset();
     if (!hog) kind.queued_ns = {kind.queued_ns[1], queued_ns};
-    const RingEntry& entry = add_link(kind, ready, &holder, hog, began, ended);
+    const RingEntry& entry = add_link(kind, kind.waits, ready, &holder, hog, began, ended);
     end.release.from = {self_, entry.id};
     end.summary = entry.summary;
   } catch (...) {
@@ -157,7 +177,7 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
+[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
                                                std::optional<Hog> hog, LocalTime began,
                                                LocalTime ended, Nanos earlier_ns) {
   Stalls stalls;
@@ -194,7 +214,7 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
     if (holder != nullptr) holder->busy_since = ready.at;
   }
   Stalls held;
-  kind.waits.held(began - (queued ? holder->end.at : ready.at), held);
+  waits.held(began - (queued ? holder->end.at : ready.at), held);
   stalls.add(held);
 
   RingEntry& entry = ring_.add();

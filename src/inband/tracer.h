@@ -58,6 +58,10 @@ struct Kind {
   // if no other node runs it.
   std::array<float, 8> early_ns{};
   std::uint64_t early_runs = 0;
+  // These two for OwnThread: the latest thread that called wait() for one of its runs, and how many
+  // of them ended just as a thread made a call.
+  std::uint64_t waiter = 0;
+  std::uint64_t followed_runs = 0;
 
   [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }
 };
@@ -100,6 +104,8 @@ class Tracer {
   // A kind for stretches of work that have no typical duration.
   Kind& unjudged(std::string_view name);
 
+  // That of this node's op whose end it is, if it is one and is still in the ring.
+  Kind* kind_ended_by(const Origin& origin);
   // Null if this node has no such kind.
   [[nodiscard]] const Kind* find_kind(KindId id) const;
 
@@ -107,6 +113,10 @@ class Tracer {
   // together with the `earlier_ns` of it that came before `began`.
   Origin record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
                 Nanos earlier_ns = 0);
+  // The same for the part of a run that is over. The run is counted only when it ends.
+  Origin record_so_far(Kind& kind, const Origin& ready, LocalTime began, LocalTime now);
+  // The same for an op of no length, whose wait is for `judge` to judge.
+  Origin record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, LocalTime now);
   // Adds work to the totals that is part of no link.
   void count_work(Kind& kind, LocalTime began, LocalTime ended) {
     count_work(kind, last_end_.value_or(began), began, ended);
@@ -135,6 +145,8 @@ class Tracer {
   void arrived(OpId op, std::optional<OpId> instead);
   // Adds stalls that end where the summary does, and followed the op `before`.
   void add_outliers(const Stalls& stalls, OpId before, PathSummary& summary);
+  // For an origin that has none yet. Its summary has those of the way `up` already.
+  void add_stalls(const Stalls& up, const Stalls& down, Origin& origin);
   // The origin of whatever waits for a trigger.
   [[nodiscard]] Origin origin_of(BarrierId barrier, const Trigger& trigger);
 
@@ -175,7 +187,7 @@ class Tracer {
   // Nothing until an op has ended on a worker.
   [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
   // `holder` is null if the op needed no worker.
-  const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
+  const RingEntry& add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder, std::optional<Hog> hog,
                             LocalTime began, LocalTime ended, Nanos earlier_ns = 0);
   // Sets all but the id. `stalls` are those of the wait.
   void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,

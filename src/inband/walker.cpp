@@ -157,6 +157,7 @@ void Walker::on_walk(ByteReader& in) {
   if (!way_home.empty() && post_.tree_to(walk.id.barrier, walk.root) != 0) way_home.clear();
   way_home.erase(std::ranges::find(way_home, post_.self(), &Leg::to), way_home.end());
   if (walk.folds) return fold(walk);
+  const Kind* steady = nullptr;  // That of the latest op which queued, and is not occasional.
   for (const RingEntry* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
     if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) return fold(walk);
@@ -181,8 +182,10 @@ void Walker::on_walk(ByteReader& in) {
                                 : *entry;
     const Release& release = link.release;
     const bool ends_walk = ends_walk_of(walk.id.barrier, release);
-    add_links(link, hog || (queued != nullptr && is_occasional(ring_, link, *queued->kind)),
-              ends_walk, walk);
+    const bool occasional =
+        hog || (queued != nullptr && is_occasional(ring_, link, *steady, walk.recent_steps_ns));
+    add_links(link, occasional, ends_walk, walk);
+    if (!occasional || hog) steady = entry->kind;
     queued = release.by == DelayedBy::worker ? entry : nullptr;
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;

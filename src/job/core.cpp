@@ -35,6 +35,8 @@ void Core::on_exit_notice(const FailureReason& reason, bool clean) {
 }
 
 void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in) {
+  if (type == MessageType::start && profiler_ && !in.done())
+    run_start_.on_message(envelope, in, config_.self);
   if (lifecycle_.on_message(type, envelope.from, in)) return;
   if (type == MessageType::silent) {
     detector_.on_report(envelope.from, in);
@@ -73,7 +75,7 @@ void Core::on_recording_stopped(const std::string& reason) {
 
 void Core::fail(NodeId node, std::string_view how) {
   if (!only_profiles() || !failure_reason().empty()) return fail_program(node, how);
-  lifecycle_.fail(FailureReason::of_profiling(node, how));
+  lifecycle_.fail(FailureReason(node, how).of_profiling());
 }
 
 void Core::fail_program(NodeId node, std::string_view how) {
@@ -101,13 +103,19 @@ Recorder& Core::add_recorder(BarrierId id, const BarrierInfo& info) {
   return profiler_->add_recorder(id, info, config_.buffer_records, host_.sink());
 }
 
+void Core::pass_on_start(ByteWriter& word) {
+  if (profiler_ && config_.traces_ops) run_start_.pass_on(config_.self, host_.now(), word);
+}
+
 void Core::on_start(LocalTime at) {
-  started_ = at;
+  started_ = at - run_start_.late_ns();
+  start_origin_.at = at;
   if (config_.traces_ops) {
     guard([&] {
       RecordSink* const sink = config_.self == NodeId{0} ? &host_.sink() : nullptr;
       if (sink != nullptr) sink->add_totals(TotalsWindow::of_set_up(host_.since_launch_ns()));
-      profiler_->totals().start(at, sink);
+      start_origin_ = run_start_.origin(profiler_->tracer(), at);
+      profiler_->totals().start(at - run_start_.late_ns(), sink);
     });
   }
   on_started();
@@ -163,8 +171,10 @@ void Core::on_timer() {
   if (lifecycle_.ending()) return;
   timed_out_ = detector_.tick(now);
   if (timed_out_ && !config_.recovers) {
+    if (only_profiles())
+      return lifecycle_.fail(FailureReason(silence(), detector_.timeout_ns()).of_profiling());
     // The others may have left because the run is over, which must not fail the program.
-    if (only_profiles() || !lifecycle_.stop_if_done()) lifecycle_.time_out(detector_.timeout_ns());
+    if (!lifecycle_.stop_if_done()) lifecycle_.time_out(detector_.timeout_ns());
     return;
   }
   // A stopped agent's successor is heard in this time. Ending the run takes the rest of two

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "inband/profiler.h"
+#include "inband/run_start.h"
 #include "job/host.h"
 #include "job/lifecycle.h"
 
@@ -73,8 +74,10 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   }
   [[nodiscard]] bool recording() const { return profiler_ && !lifecycle_.recording_stopped(); }
 
-  // When the run started here.
+  // When the run started. The word of that may have come much later.
   [[nodiscard]] const std::optional<LocalTime>& started() const { return started_; }
+  // From then on, the origin of whatever waits for the start.
+  [[nodiscard]] const Origin& start_origin() const { return start_origin_; }
   [[nodiscard]] bool ending() const { return lifecycle_.ending(); }
   [[nodiscard]] bool stopped() const { return lifecycle_.stopped(); }
   // Other nodes' failures are added to it until this one has stopped.
@@ -129,6 +132,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
  private:
   void on_message(MessageType type, const Envelope& envelope, ByteReader& in) final;
   void on_broken(Lane lane, NodeId node, const std::string& how) final;
+  void pass_on_start(ByteWriter& word) final;
   void on_start(LocalTime at) final;
   void on_failure() final;
   void on_work_done() final;
@@ -146,7 +150,9 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   Lifecycle lifecycle_;
   PauseDetector pauses_;
   std::unique_ptr<Profiler> profiler_;
+  RunStart run_start_;
   std::optional<LocalTime> started_;
+  Origin start_origin_;
   LocalTime tick_due_;
   Nanos finish_limit_ns_ = 0;
   LocalTime finish_by_ = LocalTime::never();

@@ -62,7 +62,9 @@ void Lifecycle::count_ready() {
 }
 
 void Lifecycle::begin() {
-  tell_children(mesh_.compose(MessageType::start));
+  ByteWriter& word = mesh_.compose(MessageType::start);
+  listener_.pass_on_start(word);
+  tell_children(word);
   listener_.on_start(mesh_.now());
 }
 

@@ -26,6 +26,8 @@ class Lifecycle {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // It may add to the `word` that the children get.
+    virtual void pass_on_start(ByteWriter& /*word*/) {}
     virtual void on_start(LocalTime at) = 0;
     virtual void on_failure() = 0;
     // No more ops will run anywhere. What it sends now is still delivered. It may be told again.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "net/broken_links.h"
+#include "record/reason.h"
 
 namespace lastin {
 namespace {
@@ -27,8 +28,8 @@ void tell_of(const NodeSet& nodes, std::string_view how, std::vector<std::string
 FailureReason::FailureReason(const NodeSet& nodes, std::string_view how)
     : failed_(nodes), accounts_{{std::string(how.substr(0, kMaxHowBytes)), nodes}} {}
 
-FailureReason FailureReason::of_profiling(NodeId node, std::string_view how) {
-  FailureReason reason(node, how);
+FailureReason FailureReason::of_profiling() const {
+  FailureReason reason = *this;
   reason.only_profiling_ = true;
   return reason;
 }
@@ -51,10 +52,17 @@ bool FailureReason::add(const FailureReason& other) {
 }
 
 Failure FailureReason::explain(const Layout& layout) const {
+  Failure failure = explain(layout, true);
+  state_nodes_if_unclear(failure.text, explain(layout, false).text);
+  return failure;
+}
+
+Failure FailureReason::explain(const Layout& layout, bool own_words) const {
   std::vector<std::string> clauses;
   NodeSet accounted;
   for (const Account& account : accounts_) {
-    tell_of(account.nodes, account.how, clauses);
+    const bool left_out = !own_words && account.how.starts_with("failed: ");
+    tell_of(account.nodes, left_out ? "failed: " : account.how, clauses);
     accounted.add(account.nodes);
   }
   tell_of(failed_.without(accounted), "failed too", clauses);

@@ -29,8 +29,8 @@ class FailureReason {
   FailureReason(Silence silence, Nanos timeout_ns)
       : silence_(std::move(silence)), timeout_ns_(timeout_ns) {}
 
-  // A failure that ends the profiling of a program, which may well go on.
-  static FailureReason of_profiling(NodeId node, std::string_view how);
+  // The same, as one that ends the profiling of a program, which may well go on.
+  [[nodiscard]] FailureReason of_profiling() const;
 
   // Whether the first part that became known is such a one.
   [[nodiscard]] bool ends_only_profiling() const { return only_profiling_; }
@@ -51,6 +51,9 @@ class FailureReason {
     NodeSet nodes;
     bool operator==(const Account&) const = default;
   };
+
+  // Without `own_words`, those of the program are left out.
+  [[nodiscard]] Failure explain(const Layout& layout, bool own_words) const;
 
   NodeSet failed_;
   std::vector<Account> accounts_;  // The first few, in the order in which they became known.

@@ -191,12 +191,23 @@ Stall decode_stall(ByteReader& in) {
 }
 
 [[gnu::hot]] void Stalls::add(const Stall& stall) {
-  const auto rival = std::ranges::find(stalls_, stall.kind, &Stall::kind);
+  const auto rival = std::ranges::find_if(stalls_, [&](const Stall& one) {
+    return one.kind == stall.kind && ((one.node == stall.node && one.peer == stall.peer) ||
+                                      std::min(excess_ns(one), excess_ns(stall)) < kMilli);
+  });
   if (rival == stalls_.end()) {
     stalls_.push_back(stall);
   } else if (excess_ns(stall) > excess_ns(*rival)) {
     *rival = stall;
   }
+  while (stalls_.size() > 2 && !fits())
+    stalls_.erase(std::ranges::min_element(stalls_, {}, excess_ns));
+}
+
+bool Stalls::fits() const {
+  ByteWriter out;
+  encode(out);
+  return out.size() <= kMaxBytes;
 }
 
 [[gnu::hot]] void Stalls::add(const Stalls& others) {

@@ -26,7 +26,8 @@ constexpr Nanos excess_ns(const Stall& stall) { return stall.duration_ns - stall
 void encode(const Stall& stall, ByteWriter& out);
 Stall decode_stall(ByteReader& in);
 
-// The worst relay and the worst message on a stretch of path. Nearly always empty.
+// The worst relay and the worst message on a stretch of path, and as many others of a millisecond
+// or more as fit. Nearly always empty.
 class Stalls {
  public:
   void add(const Stall& stall);
@@ -36,6 +37,11 @@ class Stalls {
   static Stalls decode(ByteReader& in);
 
  private:
+  // What two can take at most. The C API has room for no more.
+  static constexpr std::size_t kMaxBytes = 51;
+
+  [[nodiscard]] bool fits() const;
+
   std::vector<Stall, SlotAllocator<Stall>> stalls_;
 };
 

@@ -104,8 +104,12 @@ bool begins_next_failure(std::string_view text) {
                                  " was killed by signal ", " was silent for "}));
 }
 
+constexpr std::string_view kStatedNodes = " (lastin names only ";
+
 NodeSet nodes_named_in(std::string_view text) {
   NodeSet nodes;
+  if (const std::size_t at = text.rfind(kStatedNodes); at != std::string_view::npos)
+    text.remove_prefix(at);
   for (bool programs_words = false; !text.empty();) {
     programs_words = programs_words ? !begins_next_failure(text)
                                     : text.starts_with(" failed: ") || text.starts_with('"');
@@ -119,6 +123,12 @@ NodeSet nodes_named_in(std::string_view text) {
 }
 
 }  // namespace
+
+void state_nodes_if_unclear(std::string& sentence, std::string_view bare) {
+  const NodeSet nodes = nodes_named_in(bare);
+  if (nodes == nodes_named_in(sentence)) return;
+  sentence.append(kStatedNodes).append(nodes.phrase()).append(")");
+}
 
 Reason::Reason(std::string_view word, std::string sentence)
     : code(word), text(std::move(sentence)), nodes(nodes_named_in(text)) {}

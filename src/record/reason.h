@@ -19,6 +19,10 @@ struct Reason {
   static Reason of_drop(std::string sentence);
 };
 
+// A program's words in a failure's sentence can read like lastin's own. The sentence then gets an
+// ending that lists the nodes of `bare`, which is the same without those words.
+void state_nodes_if_unclear(std::string& sentence, std::string_view bare);
+
 inline constexpr std::string_view kOtherReason = "other";
 
 // With kRecordingStopped, kOverwritten and kNotMarked of record/sink.h. Stores hold these, so one

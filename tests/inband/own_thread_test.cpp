@@ -30,7 +30,7 @@ class OwnThreads : public testing::Test {
   GenerationStarts starts_;
   Tracer tracer_{64, typicals_, names_, starts_, {}};
   BarrierId step_ = barrier_id("step");
-  OwnThread own_{tracer_, {}};
+  OwnThread own_{tracer_, {.at = {}}};
 };
 
 TEST_F(OwnThreads, ThatTakeTurnsAtOneBarrierDoNotCountTheirIdleTime) {

@@ -1,5 +1,7 @@
 #include "job/launch/exit_notifier.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -32,9 +34,10 @@ void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
     if (second && !failed_nodes().contains(node)) killed_afterwards_.add(node);
     (second ? later_errors_ : errors_).emplace_back(node, exit.ending.status);
   }
-  if (exit.ending.status != 0 && (failure_.empty() || (killed && !follows))) {
-    failure_.add({node, exit.ending.how});
-  }
+  const bool went_on = only_profiling_ended() && !exit.signalled_by_launcher;
+  FailureReason& reason = went_on ? after_profiling_ : failure_;
+  if (exit.ending.status != 0 && (reason.empty() || (killed && !follows)))
+    reason.add({node, exit.ending.how});
   if (failure_.empty()) return left(NodeSet::of_range(node, node), exit.ending.how);
   due_ = std::min(due_, Clock::now() + kFailureDelay);
 }
@@ -82,7 +85,8 @@ bool ExitNotifier::has_failed_node() const {
 }
 
 std::optional<int> ExitNotifier::status_of_failed() const {
-  const NodeSet failed = failure_.explain(Layout(table_.run, 0)).nodes;
+  const FailureReason& reason = after_profiling_.empty() ? failure_ : after_profiling_;
+  const NodeSet failed = reason.explain(Layout(table_.run, 0)).nodes;
   for (const auto* errors : {&errors_, &later_errors_}) {
     for (const auto& [node, status] : *errors) {
       if (failed.contains(node)) return status;
@@ -92,7 +96,11 @@ std::optional<int> ExitNotifier::status_of_failed() const {
 }
 
 std::string ExitNotifier::sentence() const {
-  return failure_.empty() ? "" : failure_.explain(Layout(table_.run, 0)).sentence();
+  if (failure_.empty()) return "";
+  const Layout layout(table_.run, 0);
+  if (after_profiling_.empty()) return failure_.explain(layout).sentence();
+  return fmt::format("{}, after {} when {}", after_profiling_.explain(layout).sentence(),
+                     kRecordingStopped, failure_.explain(layout).sentence());
 }
 
 }  // namespace lastin

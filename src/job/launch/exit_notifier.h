@@ -48,6 +48,7 @@ class ExitNotifier {
   const std::string& key_;
   FailureFile file_;
   FailureReason failure_;
+  FailureReason after_profiling_;  // The program's own, if that one ended only its profiling.
   NodeSet informed_;  // Those that knew of a failure before they exited.
   NodeSet killed_afterwards_;
   FailureReason departure_;

@@ -85,7 +85,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   // A node may still fail after the run's last barrier. A silent host may be lost, and is not
   // waited for.
   constexpr auto kLongestSilence = 5s;
-  const bool ended_well = ending.status == 0 && ending.how.empty() && notifier.sentence().empty();
+  const bool ended_well = ending.status == 0 && ending.how.empty() &&
+                          (notifier.sentence().empty() || notifier.only_profiling_ended());
   reports_by_ = Clock::now() + kLongestSilence;
   for (others.tick(); !others.failure() && !hosts_.can_gather() && Clock::now() < reports_by_;
        others.tick()) {

@@ -40,8 +40,8 @@ void EventCodec::pack(const Origin& origin, lastin_event* event) {
   std::memcpy(event->opaque + kHeaderWords, out_.view().data(), out_.size());
 }
 
-Origin EventCodec::unpack(const lastin_event* event, LocalTime start) try {
-  if (event == nullptr || (event->opaque[0] == 0 && event->opaque[1] == 0)) return {.at = start};
+Origin EventCodec::unpack(const lastin_event* event, const Origin& start) try {
+  if (event == nullptr || (event->opaque[0] == 0 && event->opaque[1] == 0)) return start;
   const std::size_t size = event->opaque[1] & kSizeMask;
   if (size > kRoomBytes || event->opaque[1] != seal(time_of(*event), size)) throw Malformed("");
   ByteReader in({reinterpret_cast<const char*>(event->opaque + kHeaderWords), size});

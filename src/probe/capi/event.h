@@ -13,7 +13,7 @@ class EventCodec {
  public:
   void pack(const Origin& origin, lastin_event* event);
   // Throws std::invalid_argument for one that pack() did not make.
-  Origin unpack(const lastin_event* event, LocalTime start);
+  Origin unpack(const lastin_event* event, const Origin& start);
 
  private:
   ByteWriter out_;

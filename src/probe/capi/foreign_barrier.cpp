@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "inband/busy_time.h"
+
 namespace lastin {
 
 void ForeignBarrier::refuse(std::string_view why) const {
@@ -62,7 +64,12 @@ void ForeignBarrier::take(std::string_view record, MessageType type,
              !combiner()->awaits(generation, from)) {
     refuse(fmt::format("generation {} does not await node {} here", raw(generation), raw(from)));
   }
+  reads_late_ = !received;
   on_message(type, envelope, body);
+}
+
+BusyTime ForeignBarrier::busy_since(LocalTime time) {
+  return reads_late_ ? lastin::busy_since(core().profiler()->tracer(), time) : BusyTime{};
 }
 
 void ForeignBarrier::combine(std::string_view record, std::optional<LocalTime> received) {

@@ -26,6 +26,7 @@ class ForeignBarrier final : public BarrierEndpoint {
 
  private:
   void on_trigger(const Trigger& trigger) override;
+  BusyTime busy_since(LocalTime time) override;
   void take(std::string_view record, MessageType type, std::optional<LocalTime> received);
   void pass_on(Generation generation);
   [[nodiscard]] bool at_root() const { return tree_->root() == piggyback_.self(); }
@@ -34,6 +35,7 @@ class ForeignBarrier final : public BarrierEndpoint {
   Piggyback& piggyback_;
   std::unique_ptr<Tree> tree_;
   Origin triggered_;
+  bool reads_late_ = false;  // The latest record came with no time.
 };
 
 }  // namespace lastin

@@ -9,11 +9,8 @@ namespace {
 
 constexpr Nanos kPromptSendNs = kMilli;
 
-std::size_t checked_worker(std::uint32_t worker) {
-  if (worker < LASTIN_MAX_WORKERS) return worker;
-  throw std::invalid_argument(
-      fmt::format("a worker's number is below {}, or LASTIN_NO_WORKER", LASTIN_MAX_WORKERS));
-}
+// Further places share their usual lateness.
+constexpr std::size_t kMaxSendPlaces = 256;
 
 }  // namespace
 
@@ -43,9 +40,21 @@ LocalTime ForeignNode::checked_time(Nanos time_ns, std::string_view name) {
   return time;
 }
 
+// The tracer numbers workers as they appear, since it takes the highest for the size of the pool.
+std::size_t ForeignNode::index_of(std::uint32_t worker) {
+  if (worker >= LASTIN_MAX_WORKERS) {
+    throw std::invalid_argument(
+        fmt::format("a worker's number is below {}, or LASTIN_NO_WORKER", LASTIN_MAX_WORKERS));
+  }
+  if (worker >= worker_indexes_.size()) worker_indexes_.resize(worker + 1);
+  std::optional<std::uint16_t>& index = worker_indexes_[worker];
+  if (!index) index = workers_++;
+  return *index;
+}
+
 void ForeignNode::begin_op(const Kind& kind, std::uint32_t worker) {
   if (worker == LASTIN_NO_WORKER) return;
-  profiler()->tracer().begin_on(checked_worker(worker), kind, host().now());
+  profiler()->tracer().begin_on(index_of(worker), kind, host().now());
 }
 
 Origin ForeignNode::report_op(Kind& kind, const Origin& after, std::uint32_t worker,
@@ -53,12 +62,27 @@ Origin ForeignNode::report_op(Kind& kind, const Origin& after, std::uint32_t wor
   if (ended < began) throw std::invalid_argument("an op ends before it begins");
   Tracer& tracer = profiler()->tracer();
   if (worker == LASTIN_NO_WORKER) return tracer.record(kind, after, began, ended);
-  if (began < tracer.end_on(checked_worker(worker)).at) {
+  const std::size_t index = index_of(worker);
+  if (began < tracer.end_on(index).at) {
     throw std::invalid_argument(
         fmt::format("an op begins before worker {}'s previous one has ended", worker));
   }
-  tracer.record_on(worker, kind, after, began, ended);
-  return tracer.end_on(worker);
+  tracer.record_on(index, kind, after, began, ended);
+  return tracer.end_on(index);
+}
+
+// A send waits for those before it, so it is compared with others that follow the same op and as
+// many sends.
+WaitJudge& ForeignNode::judge_of_send(const Origin& end, LocalTime now) {
+  Tracer& tracer = profiler()->tracer();
+  const RingEntry* op = tracer.ring().find(end.release.from.op);
+  const auto earlier = std::ranges::count_if(sends_, [&](LocalTime at) { return at >= end.at; });
+  sends_[sent_++ % sends_.size()] = now;
+  const std::uint64_t place =
+      (op != nullptr ? raw(op->kind->id) : 0) + raw(sending_->id) + static_cast<std::uint64_t>(earlier);
+  if (send_judges_.size() >= kMaxSendPlaces && !send_judges_.contains(place))
+    return sending_->waits;
+  return send_judges_.try_emplace(place, tracer.typicals(), place, config().self).first->second;
 }
 
 void ForeignNode::send(const Origin& after) {
@@ -67,11 +91,12 @@ void ForeignNode::send(const Origin& after) {
   // A transit counts from the sender's op. So a late send is an op, whose wait is this node's.
   if (sending_ == nullptr) sending_ = &tracer.unjudged("(send)");
   const LocalTime now = piggyback_.now();
+  WaitJudge& judge = judge_of_send(end, now);
   if (now - end.at > kPromptSendNs) {
-    end = tracer.record(*sending_, end, now, now);
+    end = tracer.record_wait(*sending_, judge, end, now);
   } else {
     Stalls unused;
-    sending_->waits.held(now - end.at, unused);
+    judge.held(now - end.at, unused);
   }
   ByteWriter& out = piggyback_.compose(MessageType::mail);
   PathSummaryStream alone;

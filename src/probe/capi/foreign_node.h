@@ -35,10 +35,18 @@ class ForeignNode final : public Core {
   [[nodiscard]] bool only_profiles() const override { return true; }
   [[nodiscard]] bool busy() const override { return false; }
 
+  std::size_t index_of(std::uint32_t worker);
+  WaitJudge& judge_of_send(const Origin& end, LocalTime now);
+
   RootClock root_clock_;
   Piggyback piggyback_;
   BarrierTable<ForeignBarrier, Piggyback> barriers_{*this, piggyback_};
+  std::vector<std::optional<std::uint16_t>> worker_indexes_;  // By the runtime's number.
+  std::uint16_t workers_ = 0;
   Kind* sending_ = nullptr;
+  std::unordered_map<std::uint64_t, WaitJudge> send_judges_;
+  std::array<LocalTime, 32> sends_{};  // The latest.
+  std::size_t sent_ = 0;
   PathSummary likely_summary_;
   LocalTime known_past_;  // A reading of the clock, which spares checked_time() some others.
 };

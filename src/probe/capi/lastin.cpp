@@ -185,7 +185,7 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
     foreign.note_reading({latest_reading_ns});
     const LocalTime began = foreign.checked_time(began_ns, "began_ns");
     const LocalTime ended = foreign.checked_time(ended_ns, "ended_ns");
-    const Origin ready = node->events.unpack(after, *foreign.started());
+    const Origin ready = node->events.unpack(after, foreign.start_origin());
     node->events.pack(foreign.report_op(kind, ready, worker, began, ended), done);
   };
   return running<Sends::never>(node, report_op, done);
@@ -194,7 +194,7 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
 lastin_status lastin_send(lastin_node* node, const lastin_event* after, lastin_record* record) {
   const auto send = [&](ForeignNode& foreign) {
     required(record, "record");
-    foreign.send(node->events.unpack(after, *foreign.started()));
+    foreign.send(node->events.unpack(after, foreign.start_origin()));
     foreign.piggyback().collect(record);
   };
   return running(node, send, record);
@@ -228,7 +228,7 @@ lastin_status lastin_arrive(lastin_barrier* barrier, uint64_t generation, const 
                             uint64_t precondition) {
   return running(node_of(barrier), [&](ForeignNode& foreign) {
     barrier->state->arrive(Generation{generation},
-                           barrier->node->events.unpack(after, *foreign.started()),
+                           barrier->node->events.unpack(after, foreign.start_origin()),
                            EventId{precondition});
   });
 }

@@ -1,6 +1,6 @@
 // A record is a checksum and the length of the rest, which is the wire version, the sender, the
-// time on its clock, and then the message. In mail, the id of that clock follows the type, and
-// then the latest that this time can be on the root's clock, or zero.
+// time on its clock, and then the message. In mail and triggers, the id of that clock follows
+// the type, and then the latest that this time can be on the root's clock, or zero.
 #include "probe/capi/piggyback.h"
 
 #include <fmt/format.h>
@@ -24,6 +24,9 @@ const char* maker_of(MessageType type) {
       return nullptr;
   }
 }
+
+// These may be the first that two nodes exchange, and so come before their edge knows the clocks.
+bool carries_clocks(MessageType type) { return type != MessageType::arrive; }
 
 constexpr std::size_t kSealBytes = sizeof(std::uint32_t) + sizeof(std::uint16_t);
 
@@ -51,8 +54,7 @@ void Piggyback::send(NodeId to, std::string_view message) {
   record_.id(self());
   const LocalTime time = now();
   encode(time, record_);
-  // Mail may be the first that two nodes exchange, and so comes before their edge knows the clocks.
-  if (static_cast<MessageType>(message.front()) == MessageType::mail) {
+  if (carries_clocks(static_cast<MessageType>(message.front()))) {
     record_.bytes(message.substr(0, 1));
     record_.fixed(clock_);
     record_.zigzag(root_clock_.latest_root_ns(time).value_or(0));
@@ -87,8 +89,8 @@ Piggyback::Parcel Piggyback::open(std::string_view record, MessageType type,
   const NodeId from = in.id(NodeId{nodes_ - 1});
   const PeerTime sent = decode_peer_time(in);
   if (in.id<MessageType>() != type) refuse();
-  const ClockId clock = type == MessageType::mail ? in.fixed<ClockId>() : ClockId::own;
-  const Nanos root_ns = type == MessageType::mail ? in.span_ns() : 0;
+  const ClockId clock = carries_clocks(type) ? in.fixed<ClockId>() : ClockId::own;
+  const Nanos root_ns = carries_clocks(type) ? in.span_ns() : 0;
   Envelope envelope = mesh_.heard_elsewhere(
       from, sent, root_ns != 0 ? root_clock_.latest_local(root_ns) : std::nullopt);
   if (clock == clock_ && clock != ClockId::own && !envelope.far) {

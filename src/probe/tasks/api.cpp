@@ -217,7 +217,7 @@ void Runtime::wait(const Event& event) {
   {
     const Held node(*executor_);
     const bool blocks = !has_happened(event.state_);
-    node->scheduler().before_wait(event.state_ ? event.state_->sender : std::nullopt, blocks);
+    node->scheduler().before_wait(event.state_.get(), blocks);
     if (!blocks) return;
     event.state_->blocks_thread = true;
     node->start();

@@ -64,7 +64,7 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
     combiner_.emplace(*shape_, core_.config().tie_ns, post_, judge_ ? &*judge_ : nullptr,
                       static_cast<Combiner::Listener&>(*this));
     missing_.emplace(
-        id_, tree.parent(mesh.self()), [&tree](NodeId node) { return tree.subtree(node); }, mesh);
+        id_, tree.parent(mesh.self()), [&tree](NodeId node) { return tree.subtree(node); }, mesh, shape_->foreign);
     // Triggers go first to other hosts: they have further to go, and take no core from this node.
     for (const bool near : {false, true}) {
       for (const NodeId child : combiner_->children()) {
@@ -243,7 +243,7 @@ void BarrierEndpoint::on_tie_overflow(Generation generation, const NodeSet& node
 }
 
 void BarrierEndpoint::deliver(const Trigger& trigger) {
-  relay_.pass_on(trigger);
+  relay_.pass_on(trigger, busy_since(trigger.at).usual_ns);
   core_.guard([&] { core_.profiler()->start_table().set(id_, trigger.descent.summary.end.at_ns); });
   if (judge_ && combiner_ && shape_->arrivals_per_node > 0) {
     core_.profiler()->tracer().ring().count_open(-1);
@@ -280,12 +280,13 @@ void BarrierEndpoint::on_tick() {
 
 void BarrierEndpoint::report_missing() {
   if (quiet_ticks_ < kStuckTicks) return;
-  std::vector<NodeId> awaited = combiner_->missing(open());
+  const Generation generation = shape_->foreign ? combiner_->first_unpassed() : open();
+  std::vector<NodeId> awaited = combiner_->missing(generation);
   NodeSet own;
   if (std::erase(awaited, core_.config().self) > 0) own.add(core_.config().self);
-  if (const auto missing = missing_->review(open(), own, awaited, core_.silent_peers())) {
+  if (const auto missing = missing_->review(generation, own, awaited, core_.silent_peers())) {
     reported_waiting_ = true;
-    core_.host().sink().waiting_for(id_, open(), *missing);
+    core_.host().sink().waiting_for(id_, generation, *missing);
   }
 }
 

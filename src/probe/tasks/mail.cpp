@@ -127,14 +127,15 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
   if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
     event = std::move(first->second.event);
     unmatched_.erase(first);
-    if (claimed(address.first, payload.size(), sender_held)) give_credit(address, sender_held);
+    if (claimed(address.first, payload.size(), sender_held))
+      give_credit_for(origin, address, sender_held);
   } else {
     event = scheduler_.make_event();
     unmatched_.emplace(address, Unmatched{event, sender_held});
     // The sender may be held only for mail that has been claimed, and must hear of that.
     Account& account = accounts_[address.first];
     if (sender_held) ++account.holding;
-    if (sender_held && account.uncredited_bytes > 0) give_credit(address, false);
+    if (sender_held && account.uncredited_bytes > 0) give_credit_for(origin, address, false);
   }
   event->sender = address.first;
   event->payload = payload;
@@ -174,6 +175,14 @@ bool Mail::claimed(NodeId from, std::size_t payload_bytes, bool sender_held) {
   account.uncredited_bytes += payload_bytes + kBytesPerEvent;
   // Credit goes in lumps only while no sender can be waiting for it.
   return account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0;
+}
+
+// The sender may be held by now, and has then waited for this message to be taken in.
+void Mail::give_credit_for(const Origin& mail, Address address, bool sender_held) {
+  std::optional<Origin> claim;
+  if (Profiler* const profiler = core_.profiler())
+    core_.attempt([&] { claim = profiler->tracer().as_op(mail, core_.mesh()); });
+  give_credit(address, sender_held, claim ? &*claim : nullptr);
 }
 
 void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {

@@ -69,6 +69,7 @@ class Mail {
   void deliver(Address address, std::string_view payload, const Origin& origin, bool sender_held);
   // Whether credit is now due.
   bool claimed(NodeId from, std::size_t payload_bytes, bool sender_held);
+  void give_credit_for(const Origin& mail, Address address, bool sender_held);
   void give_credit(Address address, bool sender_held, const Origin* claim = nullptr);
 
   Core& core_;

@@ -5,7 +5,9 @@ namespace lastin {
 Node::Node(NodeConfig config, Host& host, Nanos return_ns)
     : Core(std::move(config), host), scheduler_(*this, return_ns), mail_(*this, scheduler_) {}
 
-void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
+void Node::receive(MessageType type, const Envelope& carried, ByteReader& in) {
+  Envelope envelope = carried;
+  envelope.pauses = &pauses();
   if (type == MessageType::mail) {
     mail_.on_mail(envelope, in);
   } else if (type == MessageType::credit) {

@@ -33,7 +33,7 @@ class Node final : public Core {
   BarrierState& barrier(BarrierId id) { return barriers_[id]; }
 
  private:
-  void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
+  void receive(MessageType type, const Envelope& carried, ByteReader& in) override;
   void on_started() override { scheduler_.on_started(); }
   void on_tick(LocalTime /*now*/) override;
   void settle() override;

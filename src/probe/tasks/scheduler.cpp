@@ -1,8 +1,11 @@
 #include "probe/tasks/scheduler.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "base/error.h"
+#include "clock/ticks.h"
+#include "os/process_mark.h"
 #include "probe/tasks/poll_log.h"
 
 #include <algorithm>
@@ -18,6 +21,12 @@ thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
 std::optional<PolledWaits> take_polled_waits(LocalTime since) {
   PollLog* const log = PollLog::of_this_thread();
   return log != nullptr ? log->take(since) : std::nullopt;
+}
+
+Nanos thread_age_ns() {
+  const ProcessMark mark = ProcessMark::of(gettid());
+  const auto ticks = static_cast<Nanos>(mark.pid_space.empty() ? 0 : mark.started_ticks);
+  return MachineClock::read_ns(CLOCK_BOOTTIME) - ticks * (kSecond / sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace
@@ -60,9 +69,12 @@ EventPtr Scheduler::make_event() {
 
 void Scheduler::on_started() {
   // Polls are timed on the machine's clock, which says nothing about virtual time.
-  if (tracer_ != nullptr)
-    own_thread_.emplace(*tracer_, *core_.started(), return_ns_ > 0 ? take_polled_waits : nullptr);
-  release(start_, {.at = *core_.started()});
+  const bool real = return_ns_ > 0;
+  if (tracer_ != nullptr) {
+    own_thread_.emplace(*tracer_, core_.start_origin(), real ? take_polled_waits : nullptr,
+                        real ? thread_age_ns : nullptr);
+  }
+  release(start_, core_.start_origin());
 }
 
 void Scheduler::release(const EventPtr& event, const Origin& origin) {
@@ -81,9 +93,13 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
   }
 }
 
-void Scheduler::before_wait(std::optional<NodeId> sender, bool blocks) {
+void Scheduler::before_wait(const EventState* event, bool blocks) {
   if (std::this_thread::get_id() == maker_) maker_waits_ = blocks;
-  if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now(), sender); });
+  if (!own_thread_) return;
+  core_.attempt([&] {
+    if (event != nullptr && !blocks) own_thread_->waited_for(event->origin);
+    own_thread_->wait(blocks, core_.host().now(), event != nullptr ? event->sender : std::nullopt);
+  });
 }
 
 void Scheduler::after_wait(const EventState& event) {
@@ -182,6 +198,7 @@ Task* Scheduler::begin_op() {
   ready_.pop_front();
   if (tracer_ == nullptr) return task;
   task->began = core_.host().rough_now();
+  own_thread_->op_began(task->worker, *task->kind, task->origin, task->began);
   if (workers_.size() > 1) {
     core_.guard([&] { tracer_->begin_on(task->worker, *task->kind, task->began); });
   } else {
@@ -253,10 +270,12 @@ void Scheduler::hold_back_successors(Task& task) {
 }
 
 void Scheduler::announce_end(Task& task, LocalTime ended) {
+  if (own_thread_) own_thread_->op_returned(task.worker);
   if (!task.error.empty()) return core_.fail_op(task.error);
   if (tracer_ != nullptr) {
     core_.attempt([&] {
       tracer_->record_on(task.worker, *task.kind, task.origin, std::min(task.began, ended), ended);
+      own_thread_->op_ended(*task.kind, tracer_->end_on(task.worker));
     });
   }
   task.role = EventState::Role::plain;

@@ -41,7 +41,7 @@ class Scheduler {
   // `subject` is as in OwnThread.
   void issue(std::shared_ptr<Effect> effect, std::uint64_t subject, const EventPtr& after);
   // A thread of the program's own is about to wait for an event, or has just done so.
-  void before_wait(std::optional<NodeId> sender, bool blocks);
+  void before_wait(const EventState* event, bool blocks);
   void after_wait(const EventState& event);
   void on_finish() { finishing_ = true; }
   [[nodiscard]] bool finishing() const { return finishing_; }
