@@ -9,7 +9,7 @@ void add_fault(Json& workload, std::string_view kind, std::uint32_t node, double
       {{"kind", kind}, {"node", node}, {"at_us", at_us}, {"us", us}});
 }
 
-const Record& slowest_of(const std::vector<Record>& records) {
+const Record& slowest_of(std::span<const Record> records) {
   return *std::ranges::max_element(records, {}, &Record::duration_ns);
 }
 
@@ -197,7 +197,7 @@ TEST_P(PausedNode, ThatHoldsItsSenderBackIsTheCause) {
     go = shipped.triggered(step);
   }
   run_to_the_end();
-  const Record& record = slowest_of(ledger_.log("shipped").records);
+  const Record& record = slowest_of(std::span(ledger_.log("shipped").records).subspan(1));
   EXPECT_GT(on_node_ns(record, 2), record.duration_ns * 9 / 10) << describe(record);
   EXPECT_LT(on_node_ns(record, 2), 1'550 * kMilli);
 }

@@ -14,6 +14,7 @@ constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t kFarUnclaimedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
 constexpr std::uint64_t kBytesPerEvent = 400;
+constexpr Nanos kLateMailNs = 5 * kMilli;
 
 }  // namespace
 
@@ -177,11 +178,11 @@ bool Mail::claimed(NodeId from, std::size_t payload_bytes, bool sender_held) {
   return account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0;
 }
 
-// The sender may be held by now, and has then waited for this message to be taken in.
+// If the message was taken in late, its sender may be held by now, and has then waited for that.
 void Mail::give_credit_for(const Origin& mail, Address address, bool sender_held) {
   std::optional<Origin> claim;
-  if (Profiler* const profiler = core_.profiler())
-    core_.attempt([&] { claim = profiler->tracer().as_op(mail, core_.mesh()); });
+  if (core_.profiler() != nullptr && mail.elapsed_ns + (core_.host().now() - mail.at) >= kLateMailNs)
+    core_.attempt([&] { claim = core_.profiler()->tracer().as_op(mail, core_.mesh()); });
   give_credit(address, sender_held, claim ? &*claim : nullptr);
 }
 
