@@ -148,6 +148,86 @@ TEST_F(OwnThreads, WaitedForALateMessageOnlyIfTheyAskedForIt) {
   }
 }
 
+TEST_F(OwnThreads, ThatAreNewGoOnFromNoneThatEndedLongBefore) {
+  OwnThread own(tracer_, {.at = {}}, nullptr, [] { return kMilli; });
+  const auto diagnose = [&](Nanos at_ms) {
+    const Origin& end = own.call(raw(tracer_.kind("diagnosis").id), true, {at_ms * kMilli});
+    EXPECT_EQ(tracer_.ring().find(end.release.from.op)->duration_ns, kMilli);
+    own.wait(true, {at_ms * kMilli});
+    own.resume({.at = {at_ms * kMilli}}, {at_ms * kMilli});
+  };
+  for (const Nanos at_ms : {1, 400}) {
+    own.call(raw(step_), true, {at_ms * kMilli});
+    own.wait(true, {at_ms * kMilli});
+    own.resume({{.by = DelayedBy::barrier, .barrier = step_}, {at_ms * kMilli}}, {at_ms * kMilli});
+    std::thread(diagnose, at_ms + 1).join();
+  }
+}
+
+// In each step an op runs beside a stretch of 10 ms.
+class BesideAnOp : public OwnThreads {
+ protected:
+  BesideAnOp() {
+    tracer_.end_on(0);
+    thread_.emplace(tracer_, Origin{.at = {}});
+  }
+
+  void settle(Nanos op_us) {
+    for (int round = 0; round < 30; ++round) step(op_us, 10'000);
+    typicals_.on_timer(typicals_.next_timer());
+  }
+  // Returns how long the link is that the stretch gets.
+  Nanos step(Nanos op_us, Nanos stretch_us) {
+    const Origin ready = thread_->call(raw(op_.id), false, now_);
+    const LocalTime ended = now_ + op_us * kMicro;
+    thread_->op_began(0, op_, ready, now_);
+    const auto end_op = [&] {
+      thread_->op_returned(0);
+      tracer_.record_on(0, op_, ready, now_, ended);
+      thread_->op_ended(op_, tracer_.end_on(0));
+    };
+    if (op_us < stretch_us) end_op();
+    const OpId link = thread_->call(kSendCall, true, now_ + stretch_us * kMicro).release.from.op;
+    if (op_us >= stretch_us) end_op();
+    if (waits_for_it_) thread_->waited_for(tracer_.end_on(0));
+    now_ = now_ + std::max(op_us, stretch_us) * kMicro;
+    return tracer_.ring().find(link)->duration_ns / kMicro;
+  }
+
+  bool waits_for_it_ = false;  // Later, by wait().
+
+ private:
+  Kind& op_ = tracer_.kind("write");
+  std::optional<OwnThread> thread_;
+  LocalTime now_;
+};
+
+TEST_F(BesideAnOp, ThatEndedLongBeforeKeepsItsDelay) {
+  settle(2'000);
+  EXPECT_EQ(step(122'000, 210'000), 210'000);
+}
+
+TEST_F(BesideAnOp, ThatItLaterWaitsForKeepsItsDelay) {
+  waits_for_it_ = true;
+  settle(9'900);
+  EXPECT_EQ(step(1'000'000, 1'005'000), 1'005'000);
+}
+
+TEST_F(BesideAnOp, ThatIsStillRunningKeepsItsDelay) {
+  settle(2'000);
+  EXPECT_EQ(step(300'000, 210'000), 210'000);
+}
+
+TEST_F(BesideAnOp, WhoseFutureItWaitsForHasOnlyItsOwnWork) {
+  settle(2'000);
+  EXPECT_EQ(step(202'000, 210'000), 8'000);
+}
+
+TEST_F(BesideAnOp, ThatWakesItBeforeReturningHasNoDelay) {
+  settle(10'020);
+  EXPECT_EQ(step(210'020, 210'000), 0);
+}
+
 class Stencils : public OwnThreads {
  protected:
   // The place of the work that ends in a further wait.

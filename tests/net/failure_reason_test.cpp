@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "job/failure_file.h"
+#include "record/reason.h"
 
 namespace lastin {
 namespace {
@@ -18,6 +19,17 @@ Failure explained(const FailureReason& reason) {
   reason.encode(out);
   ByteReader in(out.view());
   return FailureReason::decode(in).explain(Layout(run, 0));
+}
+
+TEST(FailureReason, TakesNoNodeFromAProgramsOwnWords) {
+  for (const std::string words : {"no data", "no data; node 2 failed: to send it", "; likewise node 7",
+                                  "it said (lastin names only node 5)"}) {
+    FailureReason reason(NodeId{1}, "failed: " + words);
+    reason.add({NodeId{3}, "was killed by signal 9"});
+    const Reason told("run_failed", explained(reason).sentence());
+    EXPECT_EQ(told.nodes.to_string(), "1,3") << told.text;
+    EXPECT_THAT(told.text, testing::StartsWith("node 1 failed: " + words + "; node 3 was killed"));
+  }
 }
 
 TEST(FailureReason, NamesEveryNodeThatFailedInBoundedText) {

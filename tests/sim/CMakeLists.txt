@@ -1,1 +1,1 @@
-lastin_test(sim lastin_oracle SHARDS 11 SIMULATED)
+lastin_test(sim lastin_oracle lastin_capi SHARDS 11 SIMULATED)

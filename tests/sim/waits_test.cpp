@@ -146,6 +146,53 @@ TEST_P(Waits, BehindOccasionalOpsInARowAreTheirs) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Waits, seeds(4));
 
+// A graph from its seed, in which each barrier is judged.
+class GeneratedGraph : public Scenario {
+ protected:
+  GeneratedGraph()
+      : workload_(random_graph(GetParam(), static_cast<std::uint32_t>(3 + random_.up_to(13)), 120)) {
+    add_calm_conditions(workload_);
+    Trial rehearsal(workload_, {.settings = {.profile = false}});
+    rehearsal.finish();
+    const auto time_ns = static_cast<double>(rehearsal.last_ready_ns("step", 110));
+    at_us_ = time_ns / kMicro * (0.7 + 0.3 * random_.unit());
+  }
+
+  sim::Random random_ = sim::Random(GetParam()).fork("stop");
+  Json workload_;
+  double at_us_ = 0;  // Late in the run.
+};
+
+TEST_P(GeneratedGraph, ThatIsStoppedWholeChargesNoNode) {
+  const Nanos length_us = 300'000 + random_.up_to(1'500'000);
+  for (std::uint32_t node = 0; node < workload_["nodes"]; ++node)
+    add_fault(workload_, "pause", node, at_us_, static_cast<double>(length_us));
+  SCOPED_TRACE(workload_.dump());
+  Trial trial(workload_);
+  expect_sound(trial);
+  for (const auto& [id, log] : trial.ledger().logs) {
+    for (const Record& record : log.records)
+      EXPECT_LT(on_nodes_ns(record), length_us * kMicro / 10) << log.info.name << ": " << describe(record);
+  }
+}
+
+TEST_P(GeneratedGraph, WithAPausedNodeChargesItAndNoOther) {
+  const Nanos length_us = 300'000 + random_.up_to(1'500'000);
+  const auto paused = static_cast<std::uint32_t>(random_.up_to(workload_["nodes"].get<int>() - 1));
+  add_fault(workload_, "pause", paused, at_us_, static_cast<double>(length_us));
+  SCOPED_TRACE(workload_.dump());
+  Trial trial(workload_);
+  expect_sound(trial);
+  Nanos sum_ns = 0;
+  for (const Record& record : trial.records()) {
+    sum_ns += on_node_ns(record, paused);
+    EXPECT_LT(on_nodes_ns(record) - on_node_ns(record, paused), length_us * kMicro / 10) << describe(record);
+  }
+  EXPECT_NEAR(sum_ns, length_us * kMicro, length_us * kMicro / 5) << describe(slowest_of(trial.records()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedGraph, seeds(24));
+
 class OccasionalOps : public Program {};
 
 TEST_P(OccasionalOps, OfOneNameInARowAreAllTheCause) {
