@@ -23,6 +23,19 @@ class PauseDetector {
     beat_ = now;
   }
 
+  // Before a beat: the kernel has said that a stop is over, which may be too brief to leave a gap.
+  void go_on(LocalTime now) {
+    if (told_stops_.size() == kKeptStops) told_stops_.erase(told_stops_.begin());
+    told_stops_.push_back({beat_, now});
+  }
+  // The most of that window that one of those can have taken.
+  [[nodiscard]] Nanos told_stop_ns(LocalTime from, LocalTime to) const {
+    Nanos most_ns = 0;
+    for (const auto& [stopped, woke] : told_stops_)
+      most_ns = std::max(most_ns, std::min(woke, to) - std::max(stopped, from));
+    return most_ns;
+  }
+
   // How much of that window surely lay in one of the latest stops.
   [[nodiscard]] Nanos stopped_ns(LocalTime from, LocalTime to) const {
     Nanos sum_ns = 0;
@@ -76,6 +89,7 @@ class PauseDetector {
   Nanos gap_ns_;
   LocalTime beat_;
   std::vector<Interval> stops_;  // Oldest first.
+  std::vector<Interval> told_stops_;
 };
 
 }  // namespace lastin

@@ -108,6 +108,7 @@ void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& 
   out.zigzag(pauses.stopped_ns(slow.time.earliest, slow.time.latest));
   out.zigzag(late_send_lead_ns(post.late_sends(), slow));
   out.zigzag(forgotten_lead_ns(post.late_sends(), slow));
+  out.zigzag(pauses.told_stop_ns(slow.time.earliest, slow.time.latest));
   post.route_for(barrier, root, out.view());
 }
 
@@ -126,7 +127,7 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
   out.varint(index);
   out.id(role);
   post_.route_for(barrier_, node, out.view());
-  ++(role == Role::brief_sender ? brief_unanswered_ : unanswered_);
+  ++(is_brief(role) ? brief_unanswered_ : unanswered_);
 }
 
 void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind,
@@ -157,6 +158,8 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       continue;
     }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
+    if (brief && pauses_.watches_a_reader())
+      ask_node(cause.peer, Role::brief_reader, time, record, index);
     witnesses_[index].stopped_ns = stopped_ns;
     const bool on_path = cause.link && record.chains.front().links[*cause.link].node == cause.node;
     if (cause.kind != CauseKind::message && on_path && cause.excess_ns() > kUnseenPauseNs && known)
@@ -178,7 +181,8 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const Nanos stopped_ns = in.span_ns();
   const Nanos lead_ns = in.span_ns();
   const Nanos forgotten_ns = in.span_ns();
-  const bool brief = role == Role::brief_sender;
+  const Nanos told_stop_ns = in.span_ns();
+  const bool brief = is_brief(role);
   std::size_t& unanswered = brief ? brief_unanswered_ : unanswered_;
   if (unanswered == 0) return;
   const LocalTime now = post_.now();
@@ -201,7 +205,9 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const bool paused = stood_still(brief ? stopped_ns - round_trip_ns : stopped_ns, cause) ||
                       (lead_ns >= 0 && lead_ns <= round_trip_ns);
   if (cause.scope != CauseScope::link) return;
-  if (paused) {
+  if (role == Role::brief_reader) {
+    if (stood_still(told_stop_ns, cause)) put_down_to(CauseKind::relay, cause.peer, cause, record);
+  } else if (paused) {
     cause.scope = CauseScope::node;
   } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
     put_down_to(CauseKind::unknown, cause.peer, cause, record);

@@ -1,6 +1,7 @@
 // Tells a slow link from a sender that was paused between stamping a message and sending it. The
 // two look alike to the receiver, so the barrier's root asks the sender. If the root was paused
 // itself, it also asks other nodes, since a stop of the whole run is no node's fault.
+// So is the receiver of a briefly slow one, if its program says when messages came.
 // The node of a long op or relay is asked too: its peers may only have been paused with it.
 #pragma once
 
@@ -54,8 +55,9 @@ class SenderCheck {
   void set_has_time(bool has_time) { has_time_ = has_time; }
 
  private:
-  enum class Role : std::uint8_t { sender, brief_sender, runner, witness };
+  enum class Role : std::uint8_t { sender, brief_sender, brief_reader, runner, witness };
 
+  static bool is_brief(Role role) { return role == Role::brief_sender || role == Role::brief_reader; }
   void ask_node(NodeId node, Role role, const Interval& time, Record& record, std::size_t index);
   void rest(LocalTime now) { rests_until_ = now + (now - asked_at_); }
 

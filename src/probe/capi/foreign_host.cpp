@@ -39,6 +39,7 @@ void ForeignHost::serve() try {
   for (bool stopped = false; !stopped;) {
     const Poller::Ready ready = poller_.wait(ForeignNode::kPauseBeatNs / kMilli);
     const std::lock_guard held(mutex_);
+    if (ready.interrupted) node_.pauses().go_on(host_.now());
     node_.pauses().beat(host_.now());
     try {
       if (ready.other) host_.expire(node_);

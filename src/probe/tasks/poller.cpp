@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <cerrno>
 
 namespace lastin {
 namespace {
@@ -27,7 +28,7 @@ void Poller::hear_socket(bool on) {
 Poller::Ready Poller::wait(int timeout_ms) {
   std::array<epoll_event, 2> events{};
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  Ready ready;
+  Ready ready{.interrupted = count < 0 && errno == EINTR};
   for (int i = 0; i < count; ++i)
     (events[i].data.fd == socket_ ? ready.socket : ready.other) = true;
   return ready;

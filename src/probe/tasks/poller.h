@@ -10,6 +10,8 @@ class Poller {
   struct Ready {
     bool socket = false;
     bool other = false;
+    // By a signal. For a thread that blocks them all, the process was stopped and has gone on.
+    bool interrupted = false;
   };
 
   Poller(int socket, int other);
