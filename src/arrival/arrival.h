@@ -26,8 +26,8 @@ struct Completer {
   NodeId held_by{};
   Nanos held_ns = 0;
   Stalls stalls;
-  // Not zero if `arrival` is none, but a late op that kept a combiner from reading: where on the path
-  // that ended. It is what the combiner's stall was, and has no precondition.
+  // Not zero if `arrival` is none, but a late op that kept a combiner from reading: where on the
+  // path that ended. It is what the combiner's stall was, and has no precondition.
   Nanos busy_until_ns = 0;
 
   void encode(ByteWriter& out) const;

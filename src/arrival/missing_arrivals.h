@@ -20,11 +20,15 @@ class MissingArrivals {
   using MembersBelow = std::function<NodeSet(NodeId)>;
 
   // Reports are messages of type `waiting`, which begin with the 64 bits of `id`. If arrivals
-  // `may_lie_unread` at a parent, each node reviews the first generation that it has yet to pass on,
-  // and always reports, since that tells which ones it has.
+  // `may_lie_unread` at a parent, each node reviews the first generation that it has yet to pass
+  // on, and always reports, since that tells which ones it has.
   MissingArrivals(BarrierId id, std::optional<NodeId> parent, MembersBelow members_below,
                   Post& post, bool may_lie_unread = false)
-      : id_(id), parent_(parent), members_below_(std::move(members_below)), post_(post), may_lie_unread_(may_lie_unread) {}
+      : id_(id),
+        parent_(parent),
+        members_below_(std::move(members_below)),
+        post_(post),
+        may_lie_unread_(may_lie_unread) {}
 
   // Takes a message from after its id. Call review() next.
   void on_report(NodeId child, ByteReader& in);

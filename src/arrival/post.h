@@ -15,10 +15,10 @@ namespace lastin {
 // How a message came.
 struct Envelope {
   NodeId from{};
-  LocalTime received;                // By the kernel's stamp, where there is one.
-  const Bracket* bracket;            // Of the edge with `from`. It lives as long as the Post.
-  bool far = false;                  // From another host.
-  const Holdups* holdups = nullptr;  // Of that edge too, if lastin carried the message.
+  LocalTime received;                     // By the kernel's stamp, where there is one.
+  const Bracket* bracket;                 // Of the edge with `from`. It lives as long as the Post.
+  bool far = false;                       // From another host.
+  const Holdups* holdups = nullptr;       // Of that edge too, if lastin carried the message.
   const PauseDetector* pauses = nullptr;  // This node's, if the message is the application's too.
 
   // The part of the message's way for which this node kept it from coming.

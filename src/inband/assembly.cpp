@@ -190,7 +190,8 @@ bool Assembly::try_naming(const Unnamed& unnamed, Names& names, BarrierId barrie
 
 bool Assembly::name(Names& names, BarrierId barrier) {
   if (!extras_) return true;
-  std::erase_if(extras_->unnamed, [&](const Unnamed& one) { return try_naming(one, names, barrier); });
+  std::erase_if(extras_->unnamed,
+                [&](const Unnamed& one) { return try_naming(one, names, barrier); });
   return extras_->unnamed.empty();
 }
 

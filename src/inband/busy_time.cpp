@@ -18,7 +18,8 @@ BusyTime busy_since(Tracer& tracer, LocalTime since) {
     if (!from_ns) from_ns = end_ns - (last_end - since);
     if (end_ns <= *from_ns) break;
     const Nanos within_ns = std::min(run->duration_ns, end_ns - *from_ns);
-    const Nanos lost_ns = run->unusual ? std::min(within_ns, run->duration_ns - run->typical_ns) : 0;
+    const Nanos lost_ns =
+        run->unusual ? std::min(within_ns, run->duration_ns - run->typical_ns) : 0;
     busy.usual_ns += within_ns - lost_ns;
     busy.excess_ns += lost_ns;
     if (lost_ns < kLeastJudgedNs || busy.late_op != OpId{}) continue;

@@ -44,8 +44,13 @@ class OwnThread {
   // The most that the calling thread's age can be.
   using AgeSource = Nanos (*)();
 
-  OwnThread(Tracer& tracer, const Origin& start, PollSource polls = nullptr, AgeSource age_ns = nullptr)
-      : tracer_(tracer), polls_(polls), age_ns_(age_ns), running_(tracer.workers()), threads_{{.origin = start, .since = start.at}} {}
+  OwnThread(Tracer& tracer, const Origin& start, PollSource polls = nullptr,
+            AgeSource age_ns = nullptr)
+      : tracer_(tracer),
+        polls_(polls),
+        age_ns_(age_ns),
+        running_(tracer.workers()),
+        threads_{{.origin = start, .since = start.at}} {}
 
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.

@@ -306,7 +306,8 @@ PeerAnswer PeerAnswer::decode(ByteReader& in) {
 }
 
 void PeerAnswerer::on_question(ByteReader& in) {
-  answer({in.node(), PeerQuestion::decode(in), ByteReader(in).fixed<BarrierId>(), std::string(in.rest())},
+  answer({in.node(), PeerQuestion::decode(in), ByteReader(in).fixed<BarrierId>(),
+          std::string(in.rest())},
          put_off_.size() < kMostPutOff);
 }
 

@@ -25,10 +25,10 @@ class PeerCheck {
         post_(post) {}
 
   // These four in turn, the second and the last once no answer is awaited. First, for a record
-  // with its chains, whose path runs from `since_ns` to `path_end_ns`, or to `waited_end_ns` on that of `waited_on`: about the links with no
-  // baseline.
-  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns, Nanos waited_end_ns,
-                       Nanos since_ns);
+  // with its chains, whose path runs from `since_ns` to `path_end_ns`, or to `waited_end_ns` on
+  // that of `waited_on`: about the links with no baseline.
+  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns,
+                       Nanos waited_end_ns, Nanos since_ns);
   void judge_links(Record& record) const;
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
   // will do.

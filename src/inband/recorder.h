@@ -90,7 +90,7 @@ class Recorder {
     PathPosition since;
     LocalTime triggered;
     Nanos path_end_ns = 0;
-    Nanos waited_end_ns = 0;  // The same for the chain of `waited_on`.
+    Nanos waited_end_ns = 0;   // The same for the chain of `waited_on`.
     Nanos unexplained_ns = 0;  // These two as in Walk.
     Nanos recent_steps_ns = 0;
     // Without a walk, the ops that these two arrivals came from.

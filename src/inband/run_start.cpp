@@ -14,7 +14,8 @@ constexpr Nanos kLongestStartStallNs = Nanos{1} << 50;
 
 void RunStart::add(const Stall& stall) {
   if (stall.duration_ns < kLeastStartStallNs) return;
-  stalls_.add({stall.kind, stall.node, stall.peer, std::min(stall.duration_ns, kLongestStartStallNs)});
+  stalls_.add(
+      {stall.kind, stall.node, stall.peer, std::min(stall.duration_ns, kLongestStartStallNs)});
 }
 
 void RunStart::on_message(const Envelope& envelope, ByteReader& in, NodeId self) {

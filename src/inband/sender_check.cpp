@@ -39,8 +39,8 @@ void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
 }
 
 // The run or the wait of which the cause is a part, on the root's clock.
-Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
-                 LocalTime triggered, std::span<const Nanos> folded_ages_ns) {
+Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up, LocalTime triggered,
+                 std::span<const Nanos> folded_ages_ns) {
   // Unsigned, since a damaged message can hold any times.
   std::uint64_t from_age_ns = 0;
   std::uint64_t to_age_ns = 0;
@@ -131,7 +131,7 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
 }
 
 void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind,
- std::span<const Nanos> folded_ages_ns) {
+                      std::span<const Nanos> folded_ages_ns) {
   unanswered_ = brief_unanswered_ = 0;
   witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
   if (record.cause) asked_at_ = post_.now();
@@ -151,7 +151,8 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
     const Nanos stopped_ns =
         brief || layout_.nodes() == 1 ? 0 : pauses_.stopped_ns(time.earliest, time.latest);
     const bool root_stood_still =
-        stopped_ns > 0 && stopped_ns + pauses_.period_ns() >= std::min(cause.excess_ns() / 2, kLongDelayNs);
+        stopped_ns > 0 &&
+        stopped_ns + pauses_.period_ns() >= std::min(cause.excess_ns() / 2, kLongDelayNs);
     if (!has_time_) {
       if (cause.kind != CauseKind::op && (far || root_stood_still))
         put_down_to(CauseKind::unknown, cause.peer, cause, record);

@@ -57,7 +57,9 @@ class SenderCheck {
  private:
   enum class Role : std::uint8_t { sender, brief_sender, brief_reader, runner, witness };
 
-  static bool is_brief(Role role) { return role == Role::brief_sender || role == Role::brief_reader; }
+  static bool is_brief(Role role) {
+    return role == Role::brief_sender || role == Role::brief_reader;
+  }
   void ask_node(NodeId node, Role role, const Interval& time, Record& record, std::size_t index);
   void rest(LocalTime now) { rests_until_ = now + (now - asked_at_); }
 

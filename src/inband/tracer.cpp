@@ -177,9 +177,9 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
-                                               std::optional<Hog> hog, LocalTime began,
-                                               LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready,
+                                               Holder* holder, std::optional<Hog> hog,
+                                               LocalTime began, LocalTime ended, Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,

@@ -187,8 +187,9 @@ class Tracer {
   // Nothing until an op has ended on a worker.
   [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
   // `holder` is null if the op needed no worker.
-  const RingEntry& add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder, std::optional<Hog> hog,
-                            LocalTime began, LocalTime ended, Nanos earlier_ns = 0);
+  const RingEntry& add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
+                            std::optional<Hog> hog, LocalTime began, LocalTime ended,
+                            Nanos earlier_ns = 0);
   // Sets all but the id. `stalls` are those of the wait.
   void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
             const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended,

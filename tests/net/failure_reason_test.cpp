@@ -22,8 +22,8 @@ Failure explained(const FailureReason& reason) {
 }
 
 TEST(FailureReason, TakesNoNodeFromAProgramsOwnWords) {
-  for (const std::string words : {"no data", "no data; node 2 failed: to send it", "; likewise node 7",
-                                  "it said (lastin names only node 5)"}) {
+  for (const std::string words : {"no data", "no data; node 2 failed: to send it",
+                                  "; likewise node 7", "it said (lastin names only node 5)"}) {
     FailureReason reason(NodeId{1}, "failed: " + words);
     reason.add({NodeId{3}, "was killed by signal 9"});
     const Reason told("run_failed", explained(reason).sentence());

@@ -55,13 +55,15 @@ class LazyReaders : public Scenario {
   }
   void read(std::uint32_t node) {
     LazyNode& own = nodes_[node];
-    const std::uint64_t needed = own.step == kSteps ? kSteps : own.step - std::min(own.step, ahead_);
+    const std::uint64_t needed =
+        own.step == kSteps ? kSteps : own.step - std::min(own.step, ahead_);
     for (; own.triggers.size() < needed; own.unread.pop_front()) {
       if (own.unread.empty()) return;
       own.unread.front()();
     }
     own.reads = false;
-    if (needed > 0 && own.triggers[needed - 1].at > own.done.at) own.done = own.triggers[needed - 1];
+    if (needed > 0 && own.triggers[needed - 1].at > own.done.at)
+      own.done = own.triggers[needed - 1];
     if (own.step < kSteps) work(node);
   }
   void post(std::uint32_t to, const std::function<void()>& take) {

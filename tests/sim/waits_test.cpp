@@ -15,13 +15,15 @@ const Record& slowest_of(std::span<const Record> records) {
 
 Nanos charged_ns(const Record& record, auto is_counted) {
   Nanos sum_ns = 0;
-  record.each_cause([&](const Cause& cause) { sum_ns += is_counted(cause) ? cause.excess_ns() : 0; });
+  record.each_cause(
+      [&](const Cause& cause) { sum_ns += is_counted(cause) ? cause.excess_ns() : 0; });
   return sum_ns;
 }
 
 Nanos on_node_ns(const Record& record, std::uint32_t node) {
-  return charged_ns(
-      record, [&](const Cause& cause) { return cause.charged_to_node() && raw(cause.node) == node; });
+  return charged_ns(record, [&](const Cause& cause) {
+    return cause.charged_to_node() && raw(cause.node) == node;
+  });
 }
 
 Nanos on_nodes_ns(const Record& record) {
@@ -50,7 +52,8 @@ class Waits : public Scenario {
 // The ocean's chains pass the air's nodes and barrier. Node 0 is above them all in the world tree.
 TEST_P(Waits, OfALostNodeThatNoChainPassesCostNoRecord) {
   for (const bool coupled : {false, true}) {
-    Json workload = calm(R"({"nodes": 24, "steps": 2000, "groups": {"ocean": [1, 15], "air": [16, 23]},
+    Json workload =
+        calm(R"({"nodes": 24, "steps": 2000, "groups": {"ocean": [1, 15], "air": [16, 23]},
       "barriers": {"step": "ocean", "air": "air"}, "ops": [
       {"name": "advect", "on": "ocean", "us": 2000, "jitter_us": 500, "arrive": "step",
        "after": [{"barrier": "step", "lag": 1}]},
@@ -74,7 +77,8 @@ TEST_P(Waits, AtSeveralPausedCombinersAreEachCharged) {
   workload["simulation"]["nodes_per_host"] = 4;
   workload["delays"] = {delay("work", 3, kSettled, 500)};
   const double at_us = trigger_us(workload, kSettled, line) - 200;
-  for (const std::uint32_t node : {0, 1, 2}) add_fault(workload, "pause", node, at_us, (3 - node) * 1e6);
+  for (const std::uint32_t node : {0, 1, 2})
+    add_fault(workload, "pause", node, at_us, (3 - node) * 1e6);
   Trial trial(workload, line);
   expect_sound(trial);
   const Record& record = slowest_of(trial.records());
@@ -83,7 +87,8 @@ TEST_P(Waits, AtSeveralPausedCombinersAreEachCharged) {
 }
 
 TEST_P(Waits, ThatACutHidesAreNoCauseAfterAnotherBarrier) {
-  Json workload = calm(R"({"nodes": 4, "steps": 240, "barriers": {"step": "all", "sum": "all"}, "ops": [
+  Json workload =
+      calm(R"({"nodes": 4, "steps": 240, "barriers": {"step": "all", "sum": "all"}, "ops": [
     {"name": "work", "us": 5000, "jitter_us": 50, "after": [{"barrier": "step", "lag": 1}], "arrive": "sum"},
     {"name": "end", "us": 1000, "after": [{"barrier": "sum"}], "arrive": "step"}]})");
   const double at_us = trigger_us(workload, kSettled - 1) + 2'000;
@@ -150,7 +155,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Waits, seeds(4));
 class GeneratedGraph : public Scenario {
  protected:
   GeneratedGraph()
-      : workload_(random_graph(GetParam(), static_cast<std::uint32_t>(3 + random_.up_to(13)), 120)) {
+      : workload_(
+            random_graph(GetParam(), static_cast<std::uint32_t>(3 + random_.up_to(13)), 120)) {
     add_calm_conditions(workload_);
     Trial rehearsal(workload_, {.settings = {.profile = false}});
     rehearsal.finish();
@@ -172,7 +178,8 @@ TEST_P(GeneratedGraph, ThatIsStoppedWholeChargesNoNode) {
   expect_sound(trial);
   for (const auto& [id, log] : trial.ledger().logs) {
     for (const Record& record : log.records)
-      EXPECT_LT(on_nodes_ns(record), length_us * kMicro / 10) << log.info.name << ": " << describe(record);
+      EXPECT_LT(on_nodes_ns(record), length_us * kMicro / 10)
+          << log.info.name << ": " << describe(record);
   }
 }
 
@@ -186,9 +193,11 @@ TEST_P(GeneratedGraph, WithAPausedNodeChargesItAndNoOther) {
   Nanos sum_ns = 0;
   for (const Record& record : trial.records()) {
     sum_ns += on_node_ns(record, paused);
-    EXPECT_LT(on_nodes_ns(record) - on_node_ns(record, paused), length_us * kMicro / 10) << describe(record);
+    EXPECT_LT(on_nodes_ns(record) - on_node_ns(record, paused), length_us * kMicro / 10)
+        << describe(record);
   }
-  EXPECT_NEAR(sum_ns, length_us * kMicro, length_us * kMicro / 5) << describe(slowest_of(trial.records()));
+  EXPECT_NEAR(sum_ns, length_us * kMicro, length_us * kMicro / 5)
+      << describe(slowest_of(trial.records()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedGraph, seeds(24));
@@ -273,7 +282,8 @@ TEST_P(PausedAndFull, IsTheCauseAndItsSenderIsNot) {
   const Barrier step = runtimes_[2].barrier("alone", {.members = {{2, 2}}});
   start_all();
   step.arrive(0, spend(2, "gather", runtimes_[2].receive(1, 0), 0));
-  spend(1, "ship", {}, stopped() - simulation_.now() + 10 * kMilli, [&] { runtimes_[1].send(2, 0); });
+  spend(1, "ship", {}, stopped() - simulation_.now() + 10 * kMilli,
+        [&] { runtimes_[1].send(2, 0); });
   run_to_the_end();
   const Record& record = ledger_.log("alone").records.at(0);
   EXPECT_GT(on_node_ns(record, 2), 1'450 * kMilli) << describe(record);

@@ -49,7 +49,7 @@ class ExitNotifier {
   FailureFile file_;
   FailureReason failure_;
   FailureReason after_profiling_;  // The program's own, if that one ended only its profiling.
-  NodeSet informed_;  // Those that knew of a failure before they exited.
+  NodeSet informed_;               // Those that knew of a failure before they exited.
   NodeSet killed_afterwards_;
   FailureReason departure_;
   std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.

@@ -78,8 +78,8 @@ WaitJudge& ForeignNode::judge_of_send(const Origin& end, LocalTime now) {
   const RingEntry* op = tracer.ring().find(end.release.from.op);
   const auto earlier = std::ranges::count_if(sends_, [&](LocalTime at) { return at >= end.at; });
   sends_[sent_++ % sends_.size()] = now;
-  const std::uint64_t place =
-      (op != nullptr ? raw(op->kind->id) : 0) + raw(sending_->id) + static_cast<std::uint64_t>(earlier);
+  const std::uint64_t place = (op != nullptr ? raw(op->kind->id) : 0) + raw(sending_->id) +
+                              static_cast<std::uint64_t>(earlier);
   if (send_judges_.size() >= kMaxSendPlaces && !send_judges_.contains(place))
     return sending_->waits;
   return send_judges_.try_emplace(place, tracer.typicals(), place, config().self).first->second;

@@ -64,7 +64,8 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
     combiner_.emplace(*shape_, core_.config().tie_ns, post_, judge_ ? &*judge_ : nullptr,
                       static_cast<Combiner::Listener&>(*this));
     missing_.emplace(
-        id_, tree.parent(mesh.self()), [&tree](NodeId node) { return tree.subtree(node); }, mesh, shape_->foreign);
+        id_, tree.parent(mesh.self()), [&tree](NodeId node) { return tree.subtree(node); }, mesh,
+        shape_->foreign);
     // Triggers go first to other hosts: they have further to go, and take no core from this node.
     for (const bool near : {false, true}) {
       for (const NodeId child : combiner_->children()) {

@@ -181,7 +181,8 @@ bool Mail::claimed(NodeId from, std::size_t payload_bytes, bool sender_held) {
 // If the message was taken in late, its sender may be held by now, and has then waited for that.
 void Mail::give_credit_for(const Origin& mail, Address address, bool sender_held) {
   std::optional<Origin> claim;
-  if (core_.profiler() != nullptr && mail.elapsed_ns + (core_.host().now() - mail.at) >= kLateMailNs)
+  if (core_.profiler() != nullptr &&
+      mail.elapsed_ns + (core_.host().now() - mail.at) >= kLateMailNs)
     core_.attempt([&] { claim = core_.profiler()->tracer().as_op(mail, core_.mesh()); });
   give_credit(address, sender_held, claim ? &*claim : nullptr);
 }
