@@ -1,6 +1,6 @@
 # lazy-reader-blames-combiners
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a runtime on the C API reads messages only when it needs them, and passes `LASTIN_TIME_UNKNOWN` as docs/c-api.md says. Its barrier is split: a node arrives, does the next step's work, and then waits. No fault is needed.
 1. All six nodes' `work` is 300 ms late in step 100. The cause is "a stalled relay at node 0" (or 1), with the scope `node`, in step 99. `work` is never found slow. With two generations ahead, the one delay is charged twice, to nodes 0 and 1, the second time in a step of 3 ms.
@@ -10,4 +10,8 @@ It repeated 3 of 3 times, and in 2 fuzzed runs on three hosts. In the control a 
 
 **Cause,** as read from the code of that commit: a child's record counts as received when it was sent (src/probe/capi/piggyback.cpp, `Piggyback::open`), so `Combiner::pass_on` (src/arrival/combiner.cpp) books the op that the combiner ran meanwhile as its hold. Such a stall is never linked to that op, held against peers (src/inband/peer_check.cpp:228 asks only about ops), or checked for slack.
 
-**Test.** `test_an_op_that_is_slow_on_all_nodes_is_not_put_on_a_combiner_that_reads_late` in `tests/e2e/known/test_c_api_nodes.py`, which is expected to fail.
+**Fix.** If records come with no time, the usual time of the ops that a combiner ran meanwhile is no part of its hold. If most of the rest was one op's excess, the barrier has waited on that op, and a chain starts there.
+
+**Cost.** `waited_on` can then be an op of the next step. Another barrier's chain that crosses there still shows a stall of the combiner.
+
+**Test.** `LazyReaders` in `tests/sim/foreign_test.cpp`.

@@ -1,6 +1,6 @@
 # second-send-is-always-a-stall
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: on the C API, each of three nodes sends a halo of 8 MiB to both neighbours after its op, and makes each record just before sending it, as lastin.h says. The first send takes a few milliseconds, so the second is that late, on every node and in every step. No fault is needed. Most steps, quicker ones than usual too, then have as their cause a node that "sat on a message for 3.7 ms where 7.9 us is usual, as a node does when it is paused or short of a core". `top` charges the three healthy nodes a quarter of the run, and calls stalled relays "always slow".
 docs/c-api.md does say that a late send shows as a stall of the sender. It does not say that the usual lateness, which all nodes share, is a cause.
@@ -11,4 +11,8 @@ It repeated 3 of 3 times. In the control the halos are small, and hardly a step 
 
 **Since then** peers are asked about a stall. Where all were as late, the cause is now all nodes', but it is still one in nearly every step. With halos of 8 MiB, a third of the steps still blame a node.
 
-**Test.** `test_sends_that_all_nodes_make_alike_in_every_step_are_no_cause` in `tests/e2e/known/test_c_api_nodes.py`, which is expected to fail.
+**Fix.** A send is compared with those that follow the same op and as many earlier sends.
+
+**Cost.** Three series for each such place, of which a node has up to 256.
+
+**Test.** `ForeignSends` in `tests/sim/foreign_test.cpp`.

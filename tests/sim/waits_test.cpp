@@ -224,6 +224,28 @@ TEST_P(OccasionalOps, OfOneNameInARowAreAllTheCause) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OccasionalOps, seeds(2));
 
+class Futures : public Program {};
+
+// Node 2's thread waits for an op by means of its own, and keeps no event of it.
+TEST_P(Futures, LeadToWhatMadeTheirOpLate) {
+  const Barrier step = runtimes_[2].barrier("alone", {.members = {{2, 2}}});
+  start_all();
+  for (std::uint64_t n = 0; n <= 40; ++n) {
+    spend(1, "compute", {}, (n == 40 ? 205 : 5) * kMilli, [this] { runtimes_[1].send(2, 0); });
+    bool done = false;
+    spend(2, "edge", runtimes_[2].receive(1, 0), 40 * kMicro, [&] { done = true; });
+    while (!done) pass(5 * kMicro);
+    pass((GetParam() % 2 == 0 ? 30 : 100) * kMicro);
+    step.arrive(n);
+    pass(50 * kMicro);
+    runtimes_[2].wait(step.triggered(n));
+  }
+  run_to_the_end();
+  EXPECT_TRUE(blames(ledger_.log("alone").records.at(40), CauseKind::op, 1, "compute"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Futures, seeds(2));
+
 // Node 2 is stopped for 1.5 s.
 class PausedNode : public Program {
  protected:
