@@ -75,3 +75,18 @@ def test_a_program_that_outlives_its_profiling_reads_incomplete(lastin, star):
     assert "other options" in lastin.run("run", "-n", 3, "--", star, "dispute").stdout
     [run] = lastin.json("runs")
     assert run["state"] == "incomplete"
+
+
+def test_a_node_that_fails_after_profiling_has_ended_is_named(lastin, star):
+    script = '"$0" dispute; [ $LASTIN_NODE != 2 ] || exit 3'
+    done = lastin.run("run", "-n", 3, "--", "sh", "-c", script, star, status=3)
+    assert "other options" in done.stdout
+    assert "node 2 exited with status 3" in done.stderr
+
+
+def test_host_0_gives_the_status_of_a_node_that_fails_after_profiling_has_ended(lastin, star):
+    script = '"$0" dispute; [ $LASTIN_NODE != 2 ] || { sleep 10; exit 3; }'
+    hosts = start_hosts(lastin, 3, "-n", 3, "--", "sh", "-c", script, star)
+    statuses = [host.wait(60) for host in hosts]
+    assert statuses[2] == 3
+    assert statuses[0] == 3

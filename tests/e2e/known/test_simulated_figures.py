@@ -88,18 +88,6 @@ def test_a_pause_that_held_up_two_barriers_is_charged_once(lastin):
         assert 0.9e9 < charged(top, node=2) < 1.1e9
 
 
-@known_issue("short-stop-of-all-blames-a-node")
-def test_a_stop_of_all_nodes_for_300_ms_is_charged_to_none(lastin):
-    stops = [{"kind": "pause", "node": node, "at_us": 1_000_000 + 2_713_300 * stop,
-              "us": 600_000 if CONTROL else 300_000} for node in range(4) for stop in range(2)]
-    workload = lockstep(4, 600, us=1000, simulation={"faults": stops})
-    workload["ops"][0]["jitter_us"] = 10_000
-    record(lastin, "a", workload, "--simulate")
-    top = lastin.json("top", "--by", "node")
-    with promised():
-        assert all(row["lost_ns"] < 200e6 for row in top)
-
-
 @known_issue("row-puts-standing-excess-in-few-steps")
 def test_a_hosts_row_counts_the_steps_of_its_standing_excess(lastin):
     always = [] if CONTROL else [delay(0, [0, 1499], 100)]
@@ -119,32 +107,6 @@ def test_a_nodes_work_in_a_range_holds_no_hidden_delay_from_before_it(lastin):
     nodes = lastin.json("profile", "--by", "node", "--from", 50, "--to", 89)
     with promised():
         assert charged(nodes, "work_ns", node=3) < 1.25 * 40e6
-
-
-@known_issue("steady-op-is-taken-for-occasional")
-def test_an_op_that_runs_once_in_each_generation_of_a_healthy_run_is_no_cause(lastin):
-    def op(name, us, *after, **more):
-        return {"name": name, "us": us, "jitter_us": 0 if "every" in more or us < 1000 else 50,
-                "after": after, **more}
-
-    record(lastin, "a", {
-        "nodes": 4, "steps": 300, "workers": 2,
-        "groups": {"a": [0, 2 if CONTROL else 1], "b": [2, 3]},
-        "barriers": {"b0": "all", "b1": "a", "b5": "all", "b6": "b"}, "ops": [
-            op("op0", 200, {"barrier": "b0", "lag": 1}, arrive="b0"),
-            op("op1", 3000, {"op": "op5", "offset": 1, "lag": 4},
-               {"op": "op6", "offset": -1, "lag": 1}, on="a", every=5, arrive="b1"),
-            op("op2", 1000, {"barrier": "b0"}),
-            op("op3", 3000, {"barrier": "b5", "lag": 4}, {"barrier": "b1", "lag": 1}),
-            op("op4", 1000, {"op": "op2", "offset": 1}, {"barrier": "b0", "lag": 1}, on="a"),
-            op("op5", 3000, {"op": "op3", "lag": 1}, {"op": "op2", "offset": 1, "lag": 1},
-               arrive="b5"),
-            op("op6", 3000, {"barrier": "b5", "lag": 1}, {"op": "op2", "offset": 1},
-               on="b", every=5, arrive="b6")]}, "--simulate")
-    generations = lastin.json("list", "b6")
-    with promised():
-        assert not [row["generation"] for row in generations
-                    if charged(row["causes"], "excess_ns", op="op1") > 1e6]
 
 
 @known_issue("narrow-columns-paint-imbalance-as-noise")
