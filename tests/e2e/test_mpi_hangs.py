@@ -6,8 +6,9 @@ import pytest
 
 from bench.mpi.jobs import OPENMPI
 from conftest import json_lines, wait_until
-from edge_jobs import ranks_of, wait_for_saved
+from edge_jobs import agent_of, ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from whole_job import suspended
 
 
 @pytest.mark.parametrize("call, transport", [
@@ -123,3 +124,19 @@ def test_watch_tells_of_a_hang_once_and_ends_with_the_run(lastin, build):  # noq
     assert (watch.wait(timeout=60), patient.wait(timeout=60)) == (0, 0)
     [line] = (lastin.folder / "told").read_text().splitlines()
     assert "held up by rank 2" in line
+
+
+def test_watch_speaks_when_the_first_host_freezes(lastin, build):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "waitall", "udp", ("2", ""))
+    (told := lastin.folder / "told").touch()
+    lastin.start("watch", "--stalled", "1s", "--exec", "cat >> told")
+    wait_until(told.read_text, 60, "watch telling of the hang")
+    [rank] = [one for one in ranks_of(job, "stuck") if one.environ()["OMPI_COMM_WORLD_RANK"] == "0"]
+    agent = agent_of(rank)
+    with suspended([agent.parent(), agent]):  # Its keeper would replace it.
+        wait_until(lambda: "rank 0's host is silent" in told.read_text(), 60, "word of the silence")
+
+
+def test_an_openmp_thread_that_hangs_has_its_function(lastin, build):  # noqa: F811
+    start_stalled(lastin, build(OPENMPI, "stuck_worker.c", "-fopenmp"), "", "auto", ("1", ""))
+    wait_until(lambda: "read_tile" in lastin.run("status", status=None).stdout, 60, "its stack")
