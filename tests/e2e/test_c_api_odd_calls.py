@@ -14,7 +14,7 @@ def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(las
 
 
 def test_time_that_all_nodes_lose_between_ops_is_charged_to_no_node(lastin, tree):
-    lastin.run("run", "-n", 4, "--", tree, "slow-between")
+    lastin.run("run", "-n", 4, "--", tree)
     cause = odd_step(lastin)["cause"]
     assert cause["scope"] == "all" and cause["excess_ns"] > 500e6
 

@@ -2,7 +2,6 @@
 
 import pytest
 from model_jobs import charged
-from viewing import record
 
 
 def op(name, us, *after, **more):
@@ -77,20 +76,20 @@ def test_an_op_that_runs_once_in_each_generation_of_a_healthy_run_is_no_cause(la
         return {"name": name, "us": us, "jitter_us": 0 if "every" in more or us < 1000 else 50,
                 "after": after, **more}
 
-    record(lastin, "a", {
+    lastin.run("replay", lastin.workload({
         "nodes": 4, "steps": 300, "workers": 2,
         "groups": {"a": [0, 1], "b": [2, 3]},
         "barriers": {"b0": "all", "b1": "a", "b5": "all", "b6": "b"}, "ops": [
             task("op0", 200, {"barrier": "b0", "lag": 1}, arrive="b0"),
             task("op1", 3000, {"op": "op5", "offset": 1, "lag": 4},
-               {"op": "op6", "offset": -1, "lag": 1}, on="a", every=5, arrive="b1"),
+                 {"op": "op6", "offset": -1, "lag": 1}, on="a", every=5, arrive="b1"),
             task("op2", 1000, {"barrier": "b0"}),
             task("op3", 3000, {"barrier": "b5", "lag": 4}, {"barrier": "b1", "lag": 1}),
             task("op4", 1000, {"op": "op2", "offset": 1}, {"barrier": "b0", "lag": 1}, on="a"),
             task("op5", 3000, {"op": "op3", "lag": 1}, {"op": "op2", "offset": 1, "lag": 1},
-               arrive="b5"),
+                 arrive="b5"),
             task("op6", 3000, {"barrier": "b5", "lag": 1}, {"op": "op2", "offset": 1},
-               on="b", every=5, arrive="b6")]}, "--simulate")
+                 on="b", every=5, arrive="b6")]}), "--simulate")
     generations = lastin.json("list", "b6")
     assert not [row["generation"] for row in generations
                 if charged(row["causes"], "excess_ns", op="op1") > 1e6]
