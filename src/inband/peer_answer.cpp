@@ -216,8 +216,7 @@ Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question, 
     for (const Stall& stall : release.stalls->rest.all()) {
       const bool own =
           stall.kind == CauseKind::relay ? stall.node == self : release.by == DelayedBy::message;
-      if (own && (stall.kind == CauseKind::relay || stall.node != question.stalled_at))
-        lost_ns += excess_ns(stall);
+      if (own && stall.node != question.stalled_at) lost_ns += excess_ns(stall);
     }
     most_ns = std::max(most_ns, lost_ns);
   }

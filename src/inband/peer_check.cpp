@@ -337,9 +337,12 @@ void PeerCheck::share_waits(Record& record, std::span<const PausedTime> pauses) 
       if (!inquiry.wait || inquiry.wait->link != cause.link) return false;
       const bool same = inquiry.wait->kind == cause.kind;
       if (inquiry.own_usual_ns) return same && *inquiry.own_usual_ns >= inquiry.wait->stall_ns / 2;
-      // Peers answer for a message together with its receiver's time for it.
-      return (same || (cause.kind == CauseKind::relay && cause.node == inquiry.suspect.run.node)) &&
-             inquiry.is_mostly_common();
+      // Peers answer for a message together with its receiver's time for it. If that is nearly all,
+      // they may only have waited for the receiver.
+      const bool with_message = cause.kind == CauseKind::relay &&
+                                cause.node == inquiry.suspect.run.node &&
+                                inquiry.wait->stall_ns >= cause.excess_ns() / 4;
+      return (same || with_message) && inquiry.is_mostly_common();
     };
     if (pauses[index].of_node_ns == 0 && std::ranges::any_of(inquiries_, is_common))
       charge_to_all(cause, record);

@@ -109,8 +109,8 @@ void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
     // Each walk may have another way home.
     stream.restart();
     out.clear();
-    for (auto leg = walk.way_home.rbegin(); leg != walk.way_home.rend(); ++leg)
-      leg->begin_message(out);
+    std::for_each(walk.way_home.rbegin(), walk.way_home.rend(),
+                  [&](const Leg& leg) { leg.begin_message(out); });
     Leg{walk.root, walk.id.barrier}.begin_message(out);
     out.id(MessageType::fragment);
   }

@@ -9,6 +9,7 @@ import pytest
 from conftest import json_lines, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, SANITIZED, family, is_gone, lockstep, replay_node,
                       saved, start_collectors, two_machines, wait_for_saved)
+from model_jobs import cut_agents
 
 NODES = 7
 FAN_IN = ["--fan-in", 2]
@@ -109,6 +110,29 @@ def test_survivors_of_a_killed_node_get_an_error_that_names_it(lastin, victim):
     assert errors.count(f"node {victim} was killed by signal 9") == NODES
     check_survivors(output, victim, [node for node in range(NODES) if node != victim])
     check_store(lastin, victim, before)
+
+
+def test_a_death_whose_notices_are_lost_is_told_by_the_other_launchers(lastin):
+    near, far = two_machines(lastin)
+    flags = ["--key-file", lastin.key_file(), "--hosts", f"{near.address}:7000,{far.address}:7000"]
+    jobs = [machine.start("run", "-n", 4, *flags, "--host-index", index, "--", SAMPLE_NODE, FOREVER)
+            for index, machine in enumerate((near, far))]
+    wait_for_saved(near, 1)
+    cut_agents(near)
+    sample_node(jobs[1], 3).kill()
+    check_survivors(jobs[0].communicate(timeout=60)[0], 3, [0, 1])
+
+
+def test_a_paused_node_0_is_named_though_it_is_in_no_barrier(lastin):
+    workload = lockstep(4, FOREVER, groups={"server": [0, 0], "model": [1, 3]},
+                        barriers={"step": "model"})
+    [work] = workload["ops"]
+    workload["ops"] = [{"name": "forcing", "on": "server", "after": work["after"]},
+                       {**work, "on": "model", "after": [{"op": "forcing", "node": 0}]}]
+    launcher = lastin.start("replay", lastin.workload(workload))
+    wait_for_saved(lastin, 1)
+    replay_node(launcher, 0).suspend()
+    wait_until(lambda: missing(lastin) == {"0"})
 
 
 @every_role

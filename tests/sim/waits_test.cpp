@@ -196,7 +196,7 @@ TEST_P(GeneratedGraph, WithAPausedNodeChargesItAndNoOther) {
     EXPECT_LT(on_nodes_ns(record) - on_node_ns(record, paused), length_us * kMicro / 10)
         << describe(record);
   }
-  EXPECT_NEAR(sum_ns, length_us * kMicro, length_us * kMicro / 5)
+  EXPECT_LT(std::abs(sum_ns - length_us * kMicro), length_us * kMicro / 5)
       << describe(slowest_of(trial.records()));
 }
 
@@ -293,6 +293,46 @@ TEST_P(PausedNode, ThatHearsOfTheStartLateIsTheFirstStepsCause) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PausedNode, seeds(4));
+
+// Two nodes exchange 4 MB in each step, and node 1 is stopped at some point of one.
+class PausedInAnExchange : public Program {
+ protected:
+  PausedInAnExchange() : Program(paused()) {}
+
+  static sim::SimulationConfig paused() {
+    sim::SimulationConfig chosen = sim::configure(
+        parse_workload(R"({"nodes": 20, "steps": 1, "ops": [{"name": "x", "us": 1}]})"), {},
+        20 * kMicro);
+    const sim::SimTime from{100 * kMilli + static_cast<Nanos>(GetParam()) * 200 * kMicro};
+    chosen.conditions.faults = {{.kind = sim::FaultKind::pause,
+                                 .node = NodeId{1},
+                                 .from = from,
+                                 .until = from + 250 * kMilli}};
+    return chosen;
+  }
+};
+
+TEST_P(PausedInAnExchange, IsNotExcusedByTheNodeThatWaitedForIt) {
+  const std::array pair{runtimes_[0].barrier("pair", {.members = {{0, 1}}}),
+                        runtimes_[1].barrier("pair", {.members = {{0, 1}}})};
+  start_all();
+  simulation_.run_until({});
+  const std::vector<std::byte> field(4'000'000);
+  for (const std::uint32_t node : {0, 1}) {
+    Event go;
+    for (std::uint64_t step = 0; step < 50; go = pair[node].triggered(step++)) {
+      const Event worked = spend(node, "work", go, 500 * kMicro,
+                                 [&, node, step] { runtimes_[node].send(1 - node, step, field); });
+      const Event both = runtimes_[node].merge({worked, runtimes_[node].receive(1 - node, step)});
+      pair[node].arrive(step, spend(node, "exchange", both, 500 * kMicro));
+    }
+  }
+  run_to_the_end();
+  const Record& record = slowest_of(std::span(ledger_.log("pair").records).subspan(1));
+  EXPECT_NEAR(on_node_ns(record, 1), 250 * kMilli, 10 * kMilli) << describe(record);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedInAnExchange, seeds(12));
 
 // As with a full socket, nothing that is sent to it meanwhile is kept.
 class PausedAndFull : public PausedNode {

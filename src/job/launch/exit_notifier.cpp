@@ -48,6 +48,11 @@ void ExitNotifier::left(const NodeSet& nodes, std::string_view how) {
   due_ = std::min(due_, Clock::now() + kCleanDelay);
 }
 
+void ExitNotifier::heard_of(const FailureReason& failure) {
+  elsewhere_.add(failure);
+  due_ = std::min(due_, Clock::now() + kFailureDelay);
+}
+
 void ExitNotifier::tick() {
   if (Clock::now() >= due_) send();
 }
@@ -64,7 +69,7 @@ void ExitNotifier::flush() {
 void ExitNotifier::send() {
   file_.read_into(failure_, informed_);
   send_exit_notice(key_, table_.run.id, table_.addresses,
-                   {failure_.empty() ? departure_ : failure_, failure_.empty()});
+                   {failure().empty() ? departure_ : failure(), failure().empty()});
   due_ = Clock::now() + kRepeat;
 }
 

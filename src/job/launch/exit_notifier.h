@@ -23,6 +23,12 @@ class ExitNotifier {
   void exited(NodeId node, const Children::Exit& exit);
   // These may have finished well, so they are told of only if the run goes on for seconds without.
   void left(const NodeSet& nodes, std::string_view how);
+  // Another host's launcher knows of that. Its own notices may have been lost in a cut.
+  void heard_of(const FailureReason& failure);
+  // What the nodes are told of, which may be nothing.
+  [[nodiscard]] const FailureReason& failure() const {
+    return failure_.empty() ? elsewhere_ : failure_;
+  }
   // Sends the notice, again and again, when it is due.
   void tick();
   // For a launcher that is about to exit while nodes elsewhere may not have heard. Blocks briefly.
@@ -49,7 +55,8 @@ class ExitNotifier {
   FailureFile file_;
   FailureReason failure_;
   FailureReason after_profiling_;  // The program's own, if that one ended only its profiling.
-  NodeSet informed_;               // Those that knew of a failure before they exited.
+  FailureReason elsewhere_;
+  NodeSet informed_;  // Those that knew of a failure before they exited.
   NodeSet killed_afterwards_;
   FailureReason departure_;
   std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.

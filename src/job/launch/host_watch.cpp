@@ -19,6 +19,7 @@ void HostWatch::tick() {
     } else if (const Termination told{in.u8(), std::string(in.text())}; in.u8() != 0) {
       settle(told);
     } else if (told.status != 0) {
+      if (!in.done()) notifier_.heard_of(FailureReason::decode(in));
       announce(told);
     } else {
       ended_well_.insert(host);
@@ -66,6 +67,7 @@ void HostWatch::tell(const Termination& ending, bool settles) {
   out.u8(static_cast<std::uint8_t>(ending.status));
   out.text(ending.how);
   out.u8(settles ? 1 : 0);
+  if (!notifier_.failure().empty()) notifier_.failure().encode(out);
   hosts_.tell_neighbours(out.str());
 }
 

@@ -83,6 +83,9 @@ void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
     barrier.state = BarrierStatus::State::waiting;
     barrier.open = waiting.open;
     barrier.missing = waiting.missing;
+    // Node 0 speaks for all other silent nodes, and nobody for it.
+    if (!barrier.run_info.mpi && (first == heartbeats.end() || first->second->age_ns >= kSilence))
+      barrier.silence.on_own_host.add(NodeId{0});
   }
 }
 
