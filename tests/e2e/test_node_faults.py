@@ -9,7 +9,7 @@ import pytest
 from conftest import json_lines, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, SANITIZED, family, is_gone, lockstep, replay_node,
                       saved, start_collectors, two_machines, wait_for_saved)
-from model_jobs import cut_agents
+from model_jobs import drop
 
 NODES = 7
 FAN_IN = ["--fan-in", 2]
@@ -118,7 +118,7 @@ def test_a_death_whose_notices_are_lost_is_told_by_the_other_launchers(lastin):
     jobs = [machine.start("run", "-n", 4, *flags, "--host-index", index, "--", SAMPLE_NODE, FOREVER)
             for index, machine in enumerate((near, far))]
     wait_for_saved(near, 1)
-    cut_agents(near)
+    drop(near, f"ip saddr {far.address} meta l4proto udp")
     sample_node(jobs[1], 3).kill()
     check_survivors(jobs[0].communicate(timeout=60)[0], 3, [0, 1])
 
