@@ -43,7 +43,7 @@ void thin(std::vector<Item>& items, auto excess_ns) {
 }
 
 // What a call awaited, in at most kMostAwaited posts. If there are more, messages are known only by
-// their peers, and then only by their groups.
+// their peers, and then only by their groups, as collectives are.
 class AwaitedPosts {
  public:
   explicit AwaitedPosts(std::vector<timeline::Post>& posts) : posts_(posts) { posts.clear(); }
@@ -66,6 +66,7 @@ class AwaitedPosts {
 
   void add_once(timeline::Post post) {
     if (post.action == Action::send || post.action == Action::receive) post.key |= wildcard_;
+    if (post.action == Action::collective && wildcard_ != 0) post.key = kAnyCollective;
     if (std::ranges::count(posts_, post) == 0) posts_.push_back(post);
   }
 
@@ -262,6 +263,11 @@ Cursor LaneHistory::seek(RunTime time, std::uint64_t near) const {
 
 std::optional<LaneHistory::Work> LaneHistory::work_at(RunTime time) const {
   std::uint64_t next = first_after(clock_->ticks_at(time));
+  if (next > 0 && !at(next - 1)) {
+    const std::span<const Stretch> around = kept(time, time + 1);
+    if (around.empty() || around.front().call) return std::nullopt;
+    return Work{{around.front().from}, Cursor{around.front().to}, around.front().op};
+  }
   std::optional<Entry> entry = at(next);
   while (entry && entry->op == 0) entry = at(++next);
   const std::optional<Entry> previous = at(next - 1);
@@ -373,6 +379,16 @@ LostTime LaneHistory::lost(RunTime from, RunTime to) const {
   }
   lost.sure_ns += longest_turn_ns;
   return lost;
+}
+
+bool LaneHistory::woke_within(RunTime from, RunTime to) const {
+  const Nanos most_ns = 3 * (to - from) / 4;
+  const auto is_most = [&](const Loss& loss) {
+    return loss.kind == MarkKind::blocked &&
+           std::min({loss.to - from, to - loss.from, loss.lost_ns}) >= most_ns;
+  };
+  return to - losses_known_until() < most_ns &&
+         std::ranges::none_of(overlapping(losses_, from, to), is_most);
 }
 
 Nanos LaneHistory::mean_ns(const Stretch& stretch) const {

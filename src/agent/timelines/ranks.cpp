@@ -33,11 +33,18 @@ const SiteName* Rank::site(timeline::SiteIndex index) {
   return name;
 }
 
-Rank::Op& Rank::describe(timeline::OpIndex index) {
-  Op& op = slot(ops_, index);
+const OpKind& Rank::kind_of(timeline::OpIndex index) {
   const timeline::OpTotals::Ends ends =
       reader_.segment().ops[index].ends.load(std::memory_order_relaxed);
-  op = {&kinds_.kind(site(ends.from), site(ends.to), site(ends.region)), ends.lane};
+  return kinds_.kind(site(ends.from), site(ends.to), site(ends.region));
+}
+
+Rank::Op& Rank::describe(timeline::OpIndex index) {
+  Op& op = slot(ops_, index);
+  // Ops are named in the order in which they first ran, whichever is looked at first.
+  while (named_ops_ < std::min(index, ops())) kind_of(++named_ops_);
+  op = {&kind_of(index), reader_.segment().ops[index].ends.load(std::memory_order_relaxed).lane};
+  kinds_.on_asked(id_, index);
   kinds_run_.insert(op.kind->key);
   op.ends_in_generation =
       op.kind->to != nullptr && timeline::may_begin_generation(op.kind->to->call);
@@ -66,6 +73,45 @@ const Group& Rank::group(timeline::GroupIndex index) {
   const Group*& group = slot(groups_, index);
   if (group == nullptr) group = &placement_.group(reader_.group(index, placement_.ranks()));
   return *group;
+}
+
+const Group& Rank::peers_at(const LaneHistory& lane, RunTime time, const RunClock& clock) {
+  if (world_ == nullptr) world_ = &placement_.world();
+  const Group* component = meetings_.component();
+  if (component == nullptr) return *world_;
+  // Ranks that met in the set-up, and still exchange messages, are rows of one model.
+  if (const auto former = meetings_.before(*component)) {
+    const auto leaves_it = [&](const timeline::Post& post) {
+      const NodeId peer{timeline::peer_of(post.key)};
+      return post.action == timeline::Action::send && former->group->members.contains(peer) &&
+             !component->members.contains(peer);
+    };
+    if (lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before)
+      component = former->group;
+  }
+  // Another component may run the same code on other data. But one that has only one of the job's
+  // hosts would hide that this host is slow.
+  return component->agents.size() > 1 || world_->agents.size() == 1 ? *component : *world_;
+}
+
+void Rank::note_peers(const RunClock& clock) {
+  const Group* const before = std::exchange(component_, meetings_.component());
+  if (lanes_.empty() || (before == component_ && clock.horizon() - peers_noted_ < kSecond)) return;
+  peers_noted_ = clock.horizon();
+  const Group* peers = &peers_at(lanes_[main_lane()], peers_noted_, clock);
+  if (peers == world_) peers = nullptr;
+  if (std::exchange(peers_, peers) == peers) return;
+  for (Op& one : ops_) one.among_peers = nullptr;
+}
+
+// However many components there are, they leave most series to the ops of all ranks.
+Series* Rank::series_among_peers(timeline::OpIndex index, Typicals& typicals) {
+  Op& one = op(index);
+  if (one.among_peers == nullptr && peers_ != nullptr &&
+      std::uint64_t{index} * placement_.ranks() <=
+          Typicals::kMaxSeries / 4 * peers_->members.size())
+    one.among_peers = &typicals.series(timeline::mixed(one.kind->key, peers_->hash));
+  return one.among_peers;
 }
 
 Ranks::Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock& clock,
@@ -118,8 +164,7 @@ void Ranks::refresh() {
   for (Rank& rank : ranks_) {
     for (LaneHistory& lane : rank.lanes()) {
       for (const Stretch& stretch : lane.keep_marks(preempted_)) {
-        if (stretch.call) continue;
-        rank.op(stretch.op).off_cpu_ns += lane.lost(stretch.from, stretch.to).total_ns();
+        if (!stretch.call) rank.op(stretch.op);  // Surveys go by the ops that have been looked at.
       }
       own_time_.add(lane, preempted_);
       preempted_.clear();
@@ -133,8 +178,10 @@ Nanos Ranks::halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const 
   const LostTime lost = lane.lost(from, to);
   if (lost.stopped) return lost.blocked_ns;
   Nanos absent_ns = 0;
-  for (const auto& [left, back] : absences_)
-    absent_ns += std::max<Nanos>(std::min(back, to) - std::max(left, from), 0);
+  for (const auto& [left, back] : absences_) {
+    const Nanos overlap_ns = std::min(back, to) - std::max(left, from);
+    if (overlap_ns > 0 && !lane.woke_within(left, back)) absent_ns += overlap_ns;
+  }
   if (2 * absent_ns <= to - from) return 0;
   // One that has not woken yet has not told of its loss.
   if (!lane.wrote_since(from + (to - from) / 2)) return absent_ns;
@@ -151,7 +198,10 @@ NodeSet Ranks::find_stopped() {
 
 bool Ranks::sample(Typicals& typicals) {
   timeline::OpIndex ops = 0;
-  for (Rank& rank : ranks_) ops = std::max(ops, rank.ops());
+  for (Rank& rank : ranks_) {
+    ops = std::max(ops, rank.ops());
+    rank.note_peers(clock_);
+  }
   bool unsettled = false;
   for (std::size_t turn = 0, effort = 0; turn < ops && effort < kSamplingEffort; ++turn) {
     effort += 2 * ranks_.size();
@@ -165,19 +215,24 @@ bool Ranks::sample(Typicals& typicals) {
       Rank::Op& op = rank.op(next_sampled_);
       if (op.ends_in_generation && op.lane < timeline::Segment::kLanes)
         rank.generations_by_lane_[op.lane] += runs - op.sampled_runs;
-      Series& series = *op.kind->work_series;
-      if (runs != op.sampled_runs)
-        Typicals::note_runner(series, rank.id(), rank.placement_.ranks(), op.sampled_runs == 0);
-      const std::uint64_t fresh = std::min<std::uint64_t>(
-          runs - std::exchange(op.sampled_runs, runs),
-          series.baseline() ? kRunsSampledOnceKnown : timeline::OpTotals::kRecent);
-      effort += fresh * (series.baseline() ? kEffortOfLaterRun : kEffortOfFirstRuns);
-      unsettled = unsettled || (fresh > 1 && !series.baseline());
-      for (std::uint64_t run = runs - fresh; run != runs; ++run) {
-        const std::uint16_t packed =
-            totals.recent[run % timeline::OpTotals::kRecent].load(std::memory_order_relaxed);
-        typicals.add(series, clock_.length_ns(timeline::unpack_ticks(packed)));
-      }
+      const std::uint64_t sampled = std::exchange(op.sampled_runs, runs);
+      if (runs == sampled) continue;
+      const auto add_runs = [&](Series& series, std::uint64_t known) {
+        Typicals::note_runner(series, rank.id(), rank.placement_.ranks(), known == 0);
+        const std::uint64_t fresh = std::min<std::uint64_t>(
+            runs - known, series.baseline() ? kRunsSampledOnceKnown : timeline::OpTotals::kRecent);
+        effort += fresh * (series.baseline() ? kEffortOfLaterRun : kEffortOfFirstRuns);
+        unsettled = unsettled || (fresh > 1 && !series.baseline());
+        for (std::uint64_t run = runs - fresh; run != runs; ++run) {
+          const std::uint16_t packed =
+              totals.recent[run % timeline::OpTotals::kRecent].load(std::memory_order_relaxed);
+          typicals.add(series, clock_.length_ns(timeline::unpack_ticks(packed)));
+        }
+      };
+      add_runs(*op.kind->work_series, sampled);
+      const bool is_new = op.among_peers == nullptr;
+      if (Series* among_peers = rank.series_among_peers(next_sampled_, typicals))
+        add_runs(*among_peers, is_new ? 0 : sampled);
     }
   }
   return unsettled;
