@@ -13,7 +13,7 @@ def test_a_forked_child_that_ends_its_copy_of_the_node_leaves_the_run_alone(last
 
 
 def test_a_short_lived_thread_has_no_stretch_from_before_its_birth(lastin):
-    lastin.run("run", "-n", 2, "--", runtime_model("brief_threads"), 0)
+    lastin.run("run", "-n", 2, "--", runtime_model("brief_threads"))
     found = steps(lastin, "--chains")
     assert not [number for number in (200, 400, 600, 800) for link in found[number]["chain"]
                 if link["duration_ns"] > found[number]["duration_ns"] + 300e6]

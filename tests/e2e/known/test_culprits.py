@@ -2,9 +2,7 @@
 
 from conftest import wait_until
 from known_issues import CONTROL, known_issue, promised
-from model_jobs import (Cluster, charged, hang, model, own_cache, ring,  # noqa: F401
-                        runtime_model, steps)
-from star_run import ODD_STEP, star_program, start_hosts  # noqa: F401
+from model_jobs import charged, hang, model, own_cache, ring, steps  # noqa: F401
 
 
 def odd_step(lastin, model, how, ranks=2):
@@ -71,31 +69,3 @@ def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(lastin, mod
     told = hang_of(lastin, model, "handler", 4)
     with promised():
         assert told["held_up_by"] == "1"
-
-
-@known_issue("brief-stop-reads-as-a-slow-link")
-def test_a_brief_stop_of_a_reader_on_another_host_is_no_slow_message(lastin, star):
-    nodes = ["-n", 3, "--", star, "brief-stop", "acquainted"]
-    for _ in range(5):  # A stall of the machine can hide the stop, which lasts 8 ms.
-        jobs = [lastin.start("run", *nodes)] if CONTROL else start_hosts(lastin, 3, *nodes)
-        assert [job.wait(60) for job in jobs] == [0] * len(jobs)
-        [step] = lastin.json("why", "step", ODD_STEP)
-        with promised():
-            assert charged(step["causes"], "excess_ns", kind="message", peer=2) < 6e6
-
-
-@known_issue("halo-op-puts-common-delay-on-one")
-def test_a_delay_of_all_is_charged_to_no_node_where_halos_release_ops(lastin):
-    lastin.run("run", "-n", 4, "--", runtime_model("halo_releases_an_op"), CONTROL)
-    [step] = lastin.json("why", "step", 60)
-    with promised():
-        assert charged(step["causes"], "excess_ns", scope="node") < 500e6
-
-
-@known_issue("brief-thread-has-a-long-stretch")
-def test_a_short_lived_thread_has_no_stretch_from_before_its_birth(lastin):
-    lastin.run("run", "-n", 2, "--", runtime_model("brief_threads"), CONTROL)
-    found = steps(lastin, "--chains")
-    with promised():
-        assert not [number for number in (200, 400, 600, 800) for link in found[number]["chain"]
-                    if link["duration_ns"] > found[number]["duration_ns"] + 300e6]

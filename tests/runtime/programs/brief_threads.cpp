@@ -1,14 +1,12 @@
 // Steps of 2 ms. In the first 50 and then in every 200th, a new thread runs a diagnosis and waits
-// for it, and then starts an output. In the control the main thread does.
+// for it, and then starts an output.
 #include <chrono>
-#include <cstdlib>
 #include <thread>
 
 #include "lastin/lastin.hpp"
 
-int main(int /*argc*/, char** argv) {
+int main() {
   using namespace std::chrono;
-  const bool control = std::atoi(argv[1]) != 0;
   lastin::Runtime runtime;
   const lastin::Barrier step = runtime.barrier("step");
   const lastin::Op work = runtime.op("work");
@@ -24,8 +22,6 @@ int main(int /*argc*/, char** argv) {
     };
     if (n >= 50 && n % 200 != 0) {
       done = runtime.spawn(work, {}, compute);
-    } else if (control) {
-      diagnose();
     } else {
       std::thread(diagnose).join();
     }
