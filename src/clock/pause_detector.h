@@ -23,6 +23,19 @@ class PauseDetector {
     beat_ = now;
   }
 
+  // Before a beat: the kernel has said that a stop is over, which may be too brief to leave a gap.
+  void go_on(LocalTime now) {
+    if (told_stops_.size() == kKeptStops) told_stops_.erase(told_stops_.begin());
+    told_stops_.push_back({beat_, now});
+  }
+  // The most of that window that one of those can have taken.
+  [[nodiscard]] Nanos told_stop_ns(LocalTime from, LocalTime to) const {
+    Nanos most_ns = 0;
+    for (const auto& [stopped, woke] : told_stops_)
+      most_ns = std::max(most_ns, std::min(woke, to) - std::max(stopped, from));
+    return most_ns;
+  }
+
   // How much of that window surely lay in one of the latest stops.
   [[nodiscard]] Nanos stopped_ns(LocalTime from, LocalTime to) const {
     Nanos sum_ns = 0;
@@ -32,6 +45,23 @@ class PauseDetector {
       sum_ns += std::max<Nanos>(std::min(woke, to) - std::max(due, from), 0);
     }
     return sum_ns;
+  }
+
+  // A stop may have begun this long before the time from which it is sure.
+  [[nodiscard]] Nanos period_ns() const { return period_ns_; }
+
+  // For how much of its way a message was kept from coming by a stop. A full socket drops it, and
+  // it is sent again within `resend_ns` of the waking.
+  [[nodiscard]] Nanos kept_out_ns(LocalTime sent, LocalTime received, Nanos resend_ns) const {
+    Nanos most_ns = 0;
+    for (const auto& [stopped, woke] : stops_) {
+      if (woke - stopped < period_ns_ + kLeastSureNs || woke <= sent || received <= woke) continue;
+      const LocalTime from = std::max(sent, stopped);
+      // It is only a slow message if it left as the stop was nearly over.
+      const bool resent = received - woke <= resend_ns && woke - from >= kLeastSureNs;
+      most_ns = std::max(most_ns, (resent ? received : woke) - from);
+    }
+    return most_ns;
   }
 
   // Only a node whose application reads its messages, and says when they came, beats this often.
@@ -59,6 +89,7 @@ class PauseDetector {
   Nanos gap_ns_;
   LocalTime beat_;
   std::vector<Interval> stops_;  // Oldest first.
+  std::vector<Interval> told_stops_;
 };
 
 }  // namespace lastin

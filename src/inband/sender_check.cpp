@@ -39,13 +39,16 @@ void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
 }
 
 // The run or the wait of which the cause is a part, on the root's clock.
-Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
-                 LocalTime triggered) {
+Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up, LocalTime triggered,
+                 std::span<const Nanos> folded_ages_ns) {
   // Unsigned, since a damaged message can hold any times.
   std::uint64_t from_age_ns = 0;
   std::uint64_t to_age_ns = 0;
   for (const Stall& stall : way_up.all()) from_age_ns += stall.duration_ns;
+  const std::uint64_t arrival_age_ns = from_age_ns;
+  const std::size_t walked = chain.links.size() - folded_ages_ns.size();
   for (std::size_t i = 0; cause.link && i <= *cause.link; ++i) {
+    if (i >= walked) from_age_ns = arrival_age_ns + folded_ages_ns[i - walked];
     to_age_ns = from_age_ns + chain.links[i].duration_ns;
     from_age_ns = to_age_ns + chain.links[i].wait_ns;
   }
@@ -99,12 +102,14 @@ void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& 
                          question.node(),
                          question.span_ns(),
                          question.span_ns()};
+  const auto barrier = ByteReader(question).fixed<BarrierId>();
   ByteWriter& out = post.compose(MessageType::pause_answer);
   out.bytes(question.rest());
   out.zigzag(pauses.stopped_ns(slow.time.earliest, slow.time.latest));
   out.zigzag(late_send_lead_ns(post.late_sends(), slow));
   out.zigzag(forgotten_lead_ns(post.late_sends(), slow));
-  post.route(root, out.view());
+  out.zigzag(pauses.told_stop_ns(slow.time.earliest, slow.time.latest));
+  post.route_for(barrier, root, out.view());
 }
 
 void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record& record,
@@ -121,11 +126,12 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
   out.id(record.generation);
   out.varint(index);
   out.id(role);
-  post_.route(node, out.view());
-  ++(role == Role::brief_sender ? brief_unanswered_ : unanswered_);
+  post_.route_for(barrier_, node, out.view());
+  ++(is_brief(role) ? brief_unanswered_ : unanswered_);
 }
 
-void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
+void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind,
+                      std::span<const Nanos> folded_ages_ns) {
   unanswered_ = brief_unanswered_ = 0;
   witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
   if (record.cause) asked_at_ = post_.now();
@@ -141,16 +147,20 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       put_down_to(CauseKind::unknown, cause.peer, cause, record);
     const bool rests = !has_time_ || (behind && asked_at_ < rests_until_);
     if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
-    const Interval time = time_of(cause, record.chains.front(), way_up, triggered);
+    const Interval time = time_of(cause, record.chains.front(), way_up, triggered, folded_ages_ns);
     const Nanos stopped_ns =
         brief || layout_.nodes() == 1 ? 0 : pauses_.stopped_ns(time.earliest, time.latest);
-    const bool root_stood_still = stopped_ns >= std::min(cause.excess_ns() / 2, kLongDelayNs);
+    const bool root_stood_still =
+        stopped_ns > 0 &&
+        stopped_ns + pauses_.period_ns() >= std::min(cause.excess_ns() / 2, kLongDelayNs);
     if (!has_time_) {
       if (cause.kind != CauseKind::op && (far || root_stood_still))
         put_down_to(CauseKind::unknown, cause.peer, cause, record);
       continue;
     }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
+    if (brief && pauses_.watches_a_reader())
+      ask_node(cause.peer, Role::brief_reader, time, record, index);
     witnesses_[index].stopped_ns = stopped_ns;
     const bool on_path = cause.link && record.chains.front().links[*cause.link].node == cause.node;
     if (cause.kind != CauseKind::message && on_path && cause.excess_ns() > kUnseenPauseNs && known)
@@ -172,7 +182,8 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const Nanos stopped_ns = in.span_ns();
   const Nanos lead_ns = in.span_ns();
   const Nanos forgotten_ns = in.span_ns();
-  const bool brief = role == Role::brief_sender;
+  const Nanos told_stop_ns = in.span_ns();
+  const bool brief = is_brief(role);
   std::size_t& unanswered = brief ? brief_unanswered_ : unanswered_;
   if (unanswered == 0) return;
   const LocalTime now = post_.now();
@@ -184,8 +195,10 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
     auto& [awaited, least_ns, job_paused_ns, runner_stopped_ns] = witnesses_.at(index);
     least_ns = std::min(least_ns, stopped_ns);
     if (--awaited > 0) return;
-    job_paused_ns = least_ns + std::min(least_ns, kUnseenPauseNs);
-    if (cause.kind != CauseKind::op && stood_still(least_ns, cause)) charge_to_all(cause, record);
+    const Nanos unseen_ns = least_ns > 0 ? pauses_.period_ns() : 0;
+    job_paused_ns = least_ns + std::max(std::min(least_ns, kUnseenPauseNs), unseen_ns);
+    if (cause.kind != CauseKind::op && stood_still(least_ns + unseen_ns, cause))
+      charge_to_all(cause, record);
     return;
   }
   // A pause that only held the question up could pass for a brief delay's.
@@ -193,7 +206,9 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const bool paused = stood_still(brief ? stopped_ns - round_trip_ns : stopped_ns, cause) ||
                       (lead_ns >= 0 && lead_ns <= round_trip_ns);
   if (cause.scope != CauseScope::link) return;
-  if (paused) {
+  if (role == Role::brief_reader) {
+    if (stood_still(told_stop_ns, cause)) put_down_to(CauseKind::relay, cause.peer, cause, record);
+  } else if (paused) {
     cause.scope = CauseScope::node;
   } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
     put_down_to(CauseKind::unknown, cause.peer, cause, record);

@@ -4,6 +4,7 @@ import os
 import resource
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -127,6 +128,21 @@ def test_sruns_list_of_variables_gains_the_preload(lastin, variable, words, expo
         f"{exported}ASAN_OPTIONS,LD_PRELOAD", f"{PRELOAD}{tool}", "--export=NONE"]
 
 
+@pytest.mark.parametrize("variable, words, preloads", [
+    ("NONE", "", "{}"), ("ALL", "--export=HOME", "{}"),
+    ("ALL", "--export=LD_PRELOAD=librt.so.1", "{}:librt.so.1"),
+    ("ALL", "--export=ALL,LD_PRELOAD=librt.so.1", "libm.so.6:{}"),
+    ("ALL", "--export=HOME,LD_PRELOAD", "libm.so.6:{}"), ("NONE", "--export=ALL", "libm.so.6:{}")])
+def test_sruns_tasks_get_a_sites_preload_only_if_they_would_alone(
+        lastin, variable, words, preloads):
+    subprocess.run(["gcc", ROOT / "tests/launch/programs/srun.c", "-o", lastin.folder / "srun"],
+                   check=True)
+    script = f"LD_PRELOAD=libm.so.6:$LD_PRELOAD ./srun {words} model"
+    (lastin.folder / "job.sh").write_text(script)
+    done = lastin.run("mpi", "--", "sh", "job.sh", env={**os.environ, "SLURM_EXPORT_ENV": variable})
+    assert done.stdout.split()[1] == preloads.format(PRELOAD)
+
+
 def test_ranks_need_only_the_variables_that_srun_always_passes_on(lastin, build):  # noqa: F811
     forget = 'unset $(env | grep -Eo "^(OMPI_)?LASTIN_[A-Z_]*"); exec "$0" steps'
     lastin.run("mpi", "--run", "a", "--",
@@ -201,6 +217,17 @@ def test_another_user_with_few_processes_to_spare_runs_the_job(lastin, open_fold
         "sleep 0.1 | sleep 0.1 && exit 5",
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (3, 3)))
     assert status == 5 and errors.count("not recording") == 1 and "ulimit -u" in errors
+
+
+def test_another_user_can_start_all_the_threads_that_a_soft_limit_allows(lastin, open_folder):
+    limit = 128 + 4 * os.cpu_count()
+    script = ("import threading, time\n"
+              f"for _ in range({limit - 1}):\n"
+              "    threading.Thread(target=time.sleep, args=[60], daemon=True).start()")
+    status, errors = as_user(
+        lastin, 20_000 + os.getpid() % 20_000, "mpi", "--", sys.executable, "-c", script,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, 2 * limit)))
+    assert status == 0 and "not recording" not in errors, errors
 
 
 def test_an_install_path_that_cannot_be_preloaded_is_named_and_the_job_runs(lastin):
