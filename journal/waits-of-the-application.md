@@ -26,7 +26,7 @@ The patience is 10 s, and 10 ms for each rank, up to a minute (`start_patience_m
 | | Each message of the handshake | The patience, once | Unprofiled, and the agent is killed |
 | | The host's helpers to start | The patience. The keeper gives each collector 2 s. | Recording begins without them |
 | | Meetings along the tree, and duplicating the world | None: only ranks | |
-| `MPI_Finalize` | All ranks to call it | None: only ranks. 5 s without an agent. | The session ends unmet |
+| `MPI_Finalize` | All ranks to call it | None: only ranks. The node timeout without an agent. | The session ends unmet |
 | | Other ranks' delete callbacks | 5 s and 2 s, where a rank may stay away | The session ends unmet |
 | | The agent to save | 10 s, or 1.8 s if it and its keeper are held | It is killed |
 | `MPI_Abort`, an early `exit()` or a deadly signal, in a Slurm step | The agent to save | 0.5 s, or 3 s for SIGTERM | The rank ends |

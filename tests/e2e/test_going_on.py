@@ -59,7 +59,8 @@ def test_a_stopped_keeper_is_continued_before_communicators_are_overwritten(last
 def test_finalize_does_not_wait_for_a_rank_that_left_after_all_helpers_died(lastin, monkeypatch):
     monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
     program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
-    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, program, "allowed", "go"))
+    job = lastin.start("mpi", "--node-timeout", 1, "--",
+                       *mpirun(OPENMPI, 2, program, "allowed", "go"))
     wait_for_saved(lastin, 20)
     keeper = agent_of(ranks_of(job, "task")[0]).parent()
     helpers = [keeper, *keeper.children()]

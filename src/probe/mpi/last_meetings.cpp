@@ -7,6 +7,7 @@
 #include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/stand_ins.h"
 #include "probe/mpi/ucx_parting.h"
+#include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
 
@@ -15,6 +16,8 @@ namespace lastin::mpi {
     "PMPIX_Comm_get_failed");
 
 namespace {
+
+constexpr double kUsualNodeTimeoutS = 120;
 
 // The number after `prefix` in the library's account of itself, or 0 if that begins otherwise.
 long version_of(std::string_view prefix) {
@@ -89,16 +92,19 @@ void LastMeetings::announce() {
 }
 
 // However long the others work. But a rank may also leave without MPI_Finalize, and only the agent
-// hears of that. Without one, the library's own last meeting stands in after a while.
+// hears of that. Without one, the library's own last meeting stands in after the node timeout.
 bool LastMeetings::await_all_ranks() {
   constexpr int kBetweenLooksMs = 100;
-  constexpr int kMostLooksWithoutAgent = 50;
-  for (int done = 0, looks = 0; !await_request(request_, kBetweenLooksMs);) {
+  const double given_s = std::strtod(setting("LASTIN_NODE_TIMEOUT"), nullptr);
+  const double timeout_ms = 1'000 * (given_s > 0 ? given_s : kUsualNodeTimeoutS);
+  Waited waited;
+  for (int done = 0; !await_request(request_, kBetweenLooksMs);) {
     const bool failed = request_ == MPI_REQUEST_NULL ||
                         PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS;
     if (failed) return false;
     if (done == 0 && process.segment->some_rank_left != 0) return false;
-    if (done == 0 && ++looks >= kMostLooksWithoutAgent && agent_has_gone()) return false;
+    if (done == 0 && static_cast<double>(waited.ms()) >= timeout_ms && agent_has_gone())
+      return false;
   }
   return true;
 }
