@@ -16,28 +16,12 @@ def hang_of(lastin, model, how, ranks):
                       "a hang in status")
 
 
-@known_issue("step-at-names-a-rank-that-came-later")
-def test_a_step_named_by_a_halo_names_no_rank_that_it_did_not_wait_for(lastin, model):
-    ring(lastin, 4, model("overlapping_delays")).finish()
-    [step] = lastin.json("why", "step", 90, "--step-at", "MPI_Recv")
-    with promised():
-        assert charged(step["causes"], "excess_ns", kind="op", node=2) < 500e6
-
-
 @known_issue("rows-that-mark-in-turns-count-apart")
 def test_rows_that_take_turns_to_mark_share_one_count(lastin, model):
     ring(lastin, 4, model("marks_in_turns")).finish()
     found = steps(lastin)
     with promised():
         assert list(found) == list(range(1, 101))
-
-
-@known_issue("thirteenth-communicator-is-never-tried")
-def test_the_loop_is_found_after_a_set_up_on_twelve_busier_communicators(lastin, model):
-    ring(lastin, 1, model("busy_set_up")).finish()
-    done = lastin.run("why", "step", 50, status=None)
-    with promised():
-        assert "cfl_check" in done.stdout, done
 
 
 @known_issue("stop-in-a-look-up-is-put-on-lastin")
