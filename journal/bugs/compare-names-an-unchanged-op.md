@@ -10,4 +10,6 @@ It showed in 3 of 3 runs. In the control the changed stretch begins at another k
 
 **Fix.** Ops are summed by their whole names. Those that differ only in their lines are paired in the order of those. If an edit has changed their number, their sum has no one's lines.
 
+A model that tested this found that it dropped the rows without a name, such as the collectives'. They now pass as they are.
+
 **Test.** `PairedOps.OfOneFunctionStayApartWhereverAnEditMovesThem`.

@@ -9,7 +9,6 @@ namespace lastin::query {
 namespace {
 
 void add_side(PairedTimes& sum, const PairedTimes& more, std::size_t side) {
-  if (more.names.at(side).empty()) return;
   sum.names.at(side) = more.names.at(side);
   sum.total_ns.at(side) = add_times(sum.total_ns.at(side), more.total_ns.at(side));
   sum.runs.at(side) += more.runs.at(side);
@@ -52,9 +51,14 @@ void pair_namesakes(const PairedOp& key, const std::vector<const PairedTimes*>& 
 
 PairedOps paired_across_builds(const PairedOps& by_name) {
   std::map<PairedOp, std::vector<const PairedTimes*>> namesakes;
-  for (const auto& [key, times] : by_name)
-    namesakes[{key.first, without_lines(key.second)}].push_back(&times);
   PairedOps paired;
+  for (const auto& [key, times] : by_name) {
+    if (key.second.empty()) {
+      paired[key] = times;
+    } else {
+      namesakes[{key.first, without_lines(key.second)}].push_back(&times);
+    }
+  }
   for (const auto& [key, alike] : namesakes) pair_namesakes(key, alike, paired);
   return paired;
 }

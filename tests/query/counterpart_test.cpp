@@ -42,6 +42,12 @@ TEST(PairedOps, OfOneFunctionStayApartWhereverAnEditMovesThem) {
   }
 }
 
+TEST(PairedOps, KeepTheRowsThatHaveNoName) {
+  const PairedOps ops = paired_across_builds({{{PathKind::barrier, ""}, {.total_ns = {1, 5}}}});
+  ASSERT_EQ(ops.size(), 1);
+  EXPECT_THAT(ops.begin()->second.total_ns, testing::ElementsAre(1, 5));
+}
+
 TEST(PairedOps, AreSummedUnderNoOnesNameIfAnEditHasAddedOne) {
   const PairedOps ops = stretches({{{10, 20}, {11, 21, 31}}});
   ASSERT_EQ(ops.size(), 1);
