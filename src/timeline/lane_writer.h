@@ -6,6 +6,8 @@
 
 #include "base/likely.h"
 #include "timeline/format.h"
+#include "timeline/found_mail.h"
+#include "timeline/held_edges.h"
 #include "timeline/poll_run.h"
 
 namespace lastin::timeline {
@@ -113,6 +115,10 @@ class LaneWriter {
 
   // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {
+    if (!held_.empty()) [[unlikely]] {
+      const std::uint64_t ticks = now();
+      ends_work(ticks, held_.latest().begins_region) ? write_held(ticks) : held_.polled();
+    }
     const bool first = extend_polls();
     polls_.poll_at(place);
     if (first || polls_.is_mostly_work()) return;
@@ -120,6 +126,10 @@ class LaneWriter {
     watch_.polled(polls_.last_ticks());
   }
   void poll_failed() { polls_.failed(system_.ticks()); }
+  // A probe that finds a message again, with no other call since, has failed like any poll that
+  // brings no news. If it is news, note_found() follows leave_polls().
+  [[nodiscard]] bool has_found(Post message) { return found_.has(message, calls_written()); }
+  void note_found(Post message) { found_.add(message, calls_written()); }
 
   // The call has returned. If this says that it was long enough to have waited, tell await() for
   // what. Then call leave().
@@ -156,12 +166,18 @@ class LaneWriter {
   }
 
   // `op` ends at a region's edge. Unlike a call, that is no progress in MPI.
-  void cross_edge(OpIndex op) {
-    if (polling_ || lane_->entries.head() != lane_->edges.end()) begin_edges();
-    lane_->edges.will_end_at(lane_->entries.head() + 1);
-    enter(op, {});
-    pass();
-    last_edge_ticks_ = left_;
+  void cross_edge(OpIndex op, bool begins_region = false) {
+    if (polling_) [[unlikely]] {
+      const std::uint64_t ticks = now();
+      const bool timed = !begins_region || (!held_.empty() && held_.latest().begins_region);
+      // With no entry for longer, a loop that mostly computes would seem to hang in its own code.
+      const bool is_due =
+          polls_.is_mostly_work() && polls_.length_ticks() > kHeldMs * ticks_per_ms_;
+      if (!held_.full() && !is_due && !ends_work(ticks, timed))
+        return held_.add(op, begins_region, ticks);
+      write_held(ticks);
+    }
+    write_edge([&] { enter(op, {}); });
   }
 
   // Whether the latest call has been entered, and not left.
@@ -206,6 +222,7 @@ class LaneWriter {
   static constexpr std::uint64_t kDoubtedExcess = 8;
   // So that what is lost in lesser pieces does not pile up, and pass for one loss.
   static constexpr std::uint64_t kMostChecksSpared = 8;
+  static constexpr std::uint64_t kHeldMs = 400;
 
   static void add(std::atomic<std::uint64_t>& total, std::uint64_t ticks) {
     total.store(total.load(std::memory_order_relaxed) + ticks, std::memory_order_relaxed);
@@ -218,6 +235,7 @@ class LaneWriter {
     when_queued_ = {ticks, cpu_ns};
     left_ = checked_ = check_due_ = ticks;
     polling_ = false;
+    held_.take();
     push(ticks, 0, {Action::start});
   }
 
@@ -226,6 +244,36 @@ class LaneWriter {
   [[gnu::noinline]] void begin_edges() {
     const std::uint64_t called = polling_ ? polls_.last_ticks() : left_;
     lane_->edges.begin({called, op_}, last_edge_ticks_, ticks_per_ms_);
+  }
+
+  void write_edge(auto write_entry) {
+    if (polling_ || lane_->entries.head() != lane_->edges.end()) begin_edges();
+    lane_->edges.will_end_at(lane_->entries.head() + 1);
+    write_entry();
+    pass();
+    last_edge_ticks_ = left_;
+    ++edges_written_;
+  }
+
+  [[gnu::noinline]] void write_held(std::uint64_t until_ticks) {
+    for (const HeldEdges::Edge& edge : held_.take())
+      write_edge([&] { enter_at(std::min(edge.ticks, until_ticks), edge.op, {}); });
+  }
+
+  // Whether the time since the last poll or held edge is too much for a loop that only waits. In a
+  // region, that is anything but an interrupt. Elsewhere it is as in any run of polls.
+  [[nodiscard]] bool ends_work(std::uint64_t ticks, bool in_region) const {
+    const std::uint64_t from =
+        std::min(std::max(polls_.left_ticks(), held_.empty() ? 0 : held_.latest().ticks), ticks);
+    const std::uint64_t lost = in_region && slept_since_poll_ ? 0 : lost_ticks_ - polls_lost_ticks_;
+    const std::uint64_t most =
+        in_region ? std::clamp(polls_.length_ticks() / 8, brief_ticks_, ticks_per_ms_ / 4)
+                  : ticks_per_ms_;
+    return ticks - from > most + lost;
+  }
+
+  [[nodiscard]] std::uint64_t calls_written() const {
+    return lane_->entries.head() - edges_written_;
   }
 
   std::uint64_t push(std::uint64_t ticks, OpIndex op, Post post, bool awaited = false) {
@@ -249,6 +297,9 @@ class LaneWriter {
   }
 
   void enter_at(std::uint64_t ticks, OpIndex op, Post post) {
+    if (!held_.empty()) [[unlikely]] {
+      write_held(ticks);
+    }
     ticks = std::max(ticks, left_);
     entering_ = 0;
     polling_ = false;
@@ -287,8 +338,9 @@ class LaneWriter {
   }
 
   bool extend_polls() {
-    const std::uint64_t lost_before = lost_ticks_;
     const std::uint64_t ticks = now();
+    const std::uint64_t lost_before = std::exchange(polls_lost_ticks_, lost_ticks_);
+    slept_since_poll_ = false;
     if (!std::exchange(polling_, true)) polls_.close();
     const bool is_new = polls_.reach(ticks, lost_ticks_ - lost_before, ticks_per_ms_);
     if (const std::uint64_t work = polls_.latest_work_ticks(); work != 0) [[unlikely]] {
@@ -388,6 +440,7 @@ class LaneWriter {
     if (kind == MarkKind::blocked) {
       watch_.blocked(lost);
       polls_.slept(lost);
+      slept_since_poll_ = true;
     }
     taken_in_check_ticks_ = kind == MarkKind::blocked ? 0 : here;
     const std::uint64_t to = here > 0 || ran_since_began > 0 ? began : ticks;
@@ -445,6 +498,11 @@ class LaneWriter {
   std::pair<std::uint64_t, std::int64_t> when_queued_;  // The ticks and CPU time at that reading.
   Switches switches_;
   std::uint64_t woke_at_ = ~std::uint64_t{0};
+  std::uint64_t polls_lost_ticks_ = 0;  // What `lost_ticks_` was at the latest poll.
+  bool slept_since_poll_ = false;
+  std::uint64_t edges_written_ = 0;
+  FoundMail found_;
+  HeldEdges held_;
 };
 
 }  // namespace lastin::timeline

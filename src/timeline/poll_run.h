@@ -15,6 +15,9 @@ namespace lastin::timeline {
 class PollRun {
  public:
   [[nodiscard]] std::uint64_t last_ticks() const { return last_ticks_; }
+  // When the thread last left a poll, as far as that is known.
+  [[nodiscard]] std::uint64_t left_ticks() const { return std::max(last_ticks_, failed_ticks_); }
+  [[nodiscard]] std::uint64_t length_ticks() const { return last_ticks_ - first_.ticks; }
   void close() { last_ticks_ = 0; }
 
   // The run goes on until `ticks`, and has just been found to have lost so many off the CPU. Over a
@@ -22,8 +25,7 @@ class PollRun {
   // Returns whether it did, or there was none. A loop that had been waiting before such work is
   // taken up again if it polls again, so that its wait does not become work too.
   bool reach(std::uint64_t ticks, std::uint64_t lost_ticks, std::uint64_t ticks_per_ms) {
-    const std::uint64_t left =
-        succeeded_ ? ticks : std::min(std::max(last_ticks_, failed_ticks_), ticks);
+    const std::uint64_t left = succeeded_ ? ticks : std::min(left_ticks(), ticks);
     const std::uint64_t on_cpu = ticks - left - std::min(lost_ticks, ticks - left);
     const bool is_new = last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, left - first_.ticks);
     succeeded_ = false;

@@ -59,6 +59,83 @@ class LaneWriterTest : public testing::Test {
   LaneWriter<CountingSystem> writer{memory[0], memory[0].lanes[0], {&machine}};
 };
 
+// A loop that polls inside a timer.
+class TimedPolls : public LaneWriterTest {
+ protected:
+  enum Op : OpIndex { kBefore = 2, kInTimer, kBetween, kToSuccess, kToSend };
+
+  void fail_often(int times, std::uint64_t in_timer_us, std::uint64_t between_us) {
+    spend(2'000);
+    for (int turn = 0; turn < times; ++turn) {
+      writer.cross_edge(turn == 0 ? kBefore : kBetween, true);
+      spend(in_timer_us);
+      writer.poll(1);
+      spend(1);
+      writer.poll_failed();
+      writer.cross_edge(kInTimer, false);
+      spend(between_us);
+    }
+  }
+  void succeed() {
+    writer.cross_edge(kBetween, true);
+    writer.poll(1);
+    writer.enter_after_polls(kToSuccess, {});
+    std::ignore = writer.returned_from_polls();
+    writer.leave_polls();
+  }
+  double work_us(OpIndex op) { return static_cast<double>(memory[0].ops[op].work_ticks) / 1e3; }
+  double call_us(OpIndex op) { return static_cast<double>(memory[0].ops[op].call_ticks) / 1e3; }
+};
+
+TEST_F(TimedPolls, ThatEndInASuccessAreAWait) {
+  for (const std::uint64_t between_us : {0, 5, 200}) {
+    const double waited_us = call_us(kToSuccess);
+    fail_often(1'000, 1, between_us);
+    succeed();
+    EXPECT_NEAR(call_us(kToSuccess) - waited_us, 1e3 * static_cast<double>(2 + between_us), 5);
+  }
+  EXPECT_NEAR(work_us(kBefore), 3 * 2'000, 1);
+  EXPECT_LT(work_us(kInTimer) + work_us(kBetween), 10);
+}
+
+TEST_F(TimedPolls, WithWorkInTheTimerAreThatRegionsWork) {
+  fail_often(100, 50, 0);
+  succeed();
+  EXPECT_NEAR(work_us(kInTimer), 100 * 51, 1);
+  EXPECT_EQ(memory[0].ops[kInTimer].runs, 100U);
+}
+
+TEST_F(TimedPolls, ThatEndOtherwiseDoNotPutTheWorkBetweenThemInTheTimer) {
+  fail_often(100, 0, 200);
+  writer.enter(kToSend, {});
+  EXPECT_NEAR(work_us(kBetween) + work_us(kToSend), 100 * 201, 5);
+}
+
+TEST_F(TimedPolls, LeaveTheRegionAfterThemItsTime) {
+  fail_often(100, 0, 1);
+  writer.cross_edge(kBetween, true);
+  spend(3'000);
+  writer.cross_edge(kToSend, false);
+  EXPECT_NEAR(work_us(kToSend), 3'000, 1);
+}
+
+TEST_F(LaneWriterTest, AProbeThatFindsTheSameMailAgainBringsNoNews) {
+  const auto is_news = [&](std::uint32_t tag) {
+    const Post message{Action::receive, 1, message_key(1, tag)};
+    writer.poll(1);
+    if (writer.has_found(message)) return writer.poll_failed(), false;
+    writer.enter_after_polls(kOtherOps, {});
+    std::ignore = writer.returned_from_polls();
+    writer.leave_polls();
+    return writer.note_found(message), true;
+  };
+  EXPECT_TRUE(is_news(7) && is_news(8));
+  writer.cross_edge(kOtherOps, true);
+  EXPECT_FALSE(is_news(7) || is_news(8));
+  iterate(1, 1);
+  EXPECT_TRUE(is_news(7));
+}
+
 TEST_F(LaneWriterTest, ASteadyProgramMakesFewSystemCalls) {
   iterate(50'000, 17);
   EXPECT_LE(machine.system_calls, 500) << "in one second";

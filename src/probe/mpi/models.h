@@ -196,8 +196,13 @@ struct PolledProbe {
     if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return thread.poll_failed(), result;
     Plan plan = plan_of<What>(args...);
     resolve(plan, *status);
-    if constexpr (Message != 0) keep(*arg<Message>(args...), plan);
+    if constexpr (Message != 0) {
+      keep(*arg<Message>(args...), plan);
+    } else if (thread.lane().has_found(plan.posts[0])) {
+      return thread.poll_failed(), result;
+    }
     end_polls(thread, caller, plan);
+    if constexpr (Message == 0) thread.lane().note_found(plan.posts[0]);
     return result;
   }
 };

@@ -190,7 +190,7 @@ void Thread::cross_region_edge(std::string_view name, const std::uintptr_t* stac
     lane_.end_own_work(work);
   }
   name.empty() ? sites_.end_region() : sites_.begin_region();
-  lane_.cross_edge(op);
+  lane_.cross_edge(op, !name.empty());
 }
 
 void* Thread::grow(std::size_t bytes) {

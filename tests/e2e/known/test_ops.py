@@ -4,26 +4,6 @@ from known_issues import known_issue, promised
 from model_jobs import charged, model, own_cache, record, ring, steps  # noqa: F401
 
 
-@known_issue("probe-that-finds-mail-hides-the-cause")
-def test_a_probe_that_finds_other_mail_does_not_end_a_wait(lastin, model):
-    record(lastin, 2, model("probe_that_finds_mail_hides_the_cause"))
-    found = steps(lastin)
-    causes = [found[number]["cause"] for number in range(30, 400, 40)]
-    named = [cause for cause in causes if cause and cause["kind"] in ("op", "relay")
-             and cause["node"] == 1 and cause["excess_ns"] > 20e6]
-    with promised():
-        assert len(named) >= 8
-
-
-@known_issue("timer-in-poll-loop-is-work")
-def test_a_loop_of_polls_with_a_timer_in_it_is_waiting(lastin, model):
-    record(lastin, 2, model("timer_in_poll_loop_is_work"))
-    waited_ms = float((lastin.folder / "truth").read_text())
-    ranks = lastin.json("profile", "--by", "rank")
-    with promised():
-        assert charged(ranks, "wait_ns", node=0) / 1e6 > waited_ms / 2
-
-
 @known_issue("shared-core-loop-reads-unknown")
 def test_a_ranks_work_in_an_occasional_loop_is_its_own_on_a_shared_core(lastin, model):
     ring(lastin, 4, model("shared_cores"), "loop").finish()
