@@ -22,7 +22,7 @@ constexpr Nanos kLongestHoldNs = 300 * kMilli;
 constexpr std::uint64_t kMostChurnInHold = decltype(timeline::Lane::entries)::kSize / 8;
 // Ranks wait a little longer than this in MPI_Finalize.
 constexpr Nanos kLongestDrainNs = 6 * kSecond;
-constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
+constexpr Nanos kBetweenWordsOfWorkNs = 500 * kMilli;
 // Agents that take longer to meet are in an outage. Until then, ranks keep all that they write.
 constexpr Nanos kPromptMeetingNs = kSecond;
 // What waits for agents that are out of reach is given up beyond this.
@@ -175,8 +175,10 @@ void Agent::take_turn(LocalTime unseen_since) {
   const LocalTime now = mesh().now();
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
-  if (ended_early()) {
-    for (Rank& rank : ranks_.all()) rank.reader().tell_that_a_rank_left();
+  for (Rank& rank : ranks_.all()) {
+    // So may one whose agent is out of reach, and MPI_Finalize must not wait for it for good.
+    if (ended_early() || (timed_out() && rank.reader().segment().finalizing != 0))
+      rank.reader().tell_that_a_rank_left();
   }
   stall_.on_ends({dead_ranks(), ended_early(), ended_});
   if (!recording()) stall_.withdraw();
@@ -191,7 +193,8 @@ void Agent::take_turn(LocalTime unseen_since) {
     names_.advance(ended_ || ended_early());
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
-    if (config().self == NodeId{0} && fix_due && !ended_) send_fix();
+    const bool some_work = !ended_ || (heard_of_work_ && now - *heard_of_work_ < kSecond);
+    if (config().self == NodeId{0} && fix_due && some_work) send_fix();
     for (const auto& [from, message] : std::exchange(early_, {})) {
       ByteReader in(message);
       receive(MessageType::adapter, {from, now, nullptr}, in);
@@ -214,7 +217,7 @@ void Agent::read_timelines() {
     send_totals(totals_.restore());
     for (const TimedCalls& calls : call_timers_.restore()) send_calls(calls);
     marks_.restore();
-    if (ended_early()) spread_early_ends(config().self);
+    if (ended_early()) spread_early_ends(config().self, true);
   }
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   if (ended_) barriers_.budget().hurry();
@@ -327,7 +330,7 @@ bool Agent::check_endings(LocalTime unseen_since) {
     if (unordered) end.earliest = {};
     news |= early_ends_.add(end, latest);
   }
-  if (news) spread_early_ends(config().self);
+  if (news) spread_early_ends(config().self, true);
   if (!news && dated_.size() > dated) save_early_ends();
   return all;
 }
@@ -350,19 +353,39 @@ void Agent::save_early_ends() const {
   inheritance_.ends->rewrite(known.view());
 }
 
-void Agent::spread_early_ends(NodeId from) {
-  save_early_ends();
+void Agent::on_early_ends(NodeId from, ByteReader& in) {
+  const NodeSet known = witnesses_;
+  witnesses_.add(NodeSet::decode(in));
+  const bool has_news = early_ends_.merge(in);
+  if (has_news || witnesses_ != known) spread_early_ends(from, has_news);
+}
+
+// The ends go to all agents, and word of who has heard of them up to the first.
+void Agent::spread_early_ends(NodeId from, bool has_news) {
+  witnesses_.add(config().self);
+  if (has_news) save_early_ends();
   ByteWriter& out = compose(mesh(), Topic::ending);
+  witnesses_.encode(out);
   early_ends_.encode(out);
-  tell_neighbours(out, from);
+  if (has_news) tell_neighbours(out, from);
+  const std::optional<NodeId> parent = config().layout->world().parent(config().self);
+  if (parent && (!has_news || parent == from)) mesh().send(*parent, out.view());
+}
+
+// An agent that was killed with its ranks has not told of their ends, which may have come first.
+std::string Agent::first_ends() const {
+  const NodeSet mute = config().layout->world().members().without(witnesses_);
+  if (mute.empty()) return early_ends_.sentence();
+  return fmt::format("no word came of {}; of the ranks heard from, {}",
+                     placement_.served_by(mute).phrase("rank"), early_ends_.sentence());
 }
 
 // The limit is for agents that are lost, and must not run while some rank is still at work.
-void Agent::wait_for_callbacks(NodeId from) {
-  if (ended_early()) return;
+void Agent::wait_for_work(NodeId from) {
   restart_finish_limit();
-  if (mesh().now() < callbacks_word_due_) return;
-  callbacks_word_due_ = mesh().now() + kBetweenCallbackWordsNs;
+  heard_of_work_ = mesh().now();
+  if (mesh().now() < word_of_work_due_) return;
+  word_of_work_due_ = mesh().now() + kBetweenWordsOfWorkNs;
   tell_neighbours(compose(mesh(), Topic::callbacks), from);
 }
 
@@ -431,11 +454,11 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::haste:
       return hasten_walks(envelope.from);
     case Topic::callbacks:
-      return wait_for_callbacks(envelope.from);
+      return wait_for_work(envelope.from);
     case Topic::answer:
       return surveys_.on_answer(in);
     default:
-      if (early_ends_.merge(in)) spread_early_ends(envelope.from);
+      return on_early_ends(envelope.from, in);
   }
 }
 
@@ -518,8 +541,8 @@ void Agent::on_tick(LocalTime now) {
   const auto is_in_callbacks = [](Rank& rank) {
     return rank.reader().segment().ending == Ending::in_callbacks;
   };
-  if (!ended_ && std::ranges::any_of(ranks_.all(), is_in_callbacks))
-    guard([&] { wait_for_callbacks(config().self); });
+  if (!ended_ && (ended_early() || std::ranges::any_of(ranks_.all(), is_in_callbacks)))
+    guard([&] { wait_for_work(config().self); });
 }
 
 bool Agent::busy() const {

@@ -1,9 +1,11 @@
 #include "steps/step_builder.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "record/reason.h"
+#include "steps/chain_loops.h"
 #include "steps/message_loop.h"
 
 namespace lastin {
@@ -20,29 +22,26 @@ constexpr std::string_view kUnplacedDelay =
     "a rank that marks no steps was late across a mark, so the delay may be a neighbouring step's";
 constexpr std::string_view kMayBeNoStep =
     "it ends at a call after the loop, so it may be only the work that follows the last step";
+constexpr std::string_view kMayPrecedeQuietStep =
+    "if the loop ends here, the work after it may be one more step that sent no messages";
+constexpr std::string_view kMayNotBeLast =
+    "no collective follows the loop, so the work after this one may be one more step";
 
 // Whether a cause of one run lies, by the chain, almost wholly outside a part of its generation.
 bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos to_ns) {
-  if (to_ns - from_ns >= record.duration_ns || !cause.link || cause.runs > 1) return false;
-  if (record.chains.empty() || *cause.link >= record.chains.front().links.size()) return false;
-  const std::vector<Link>& links = record.chains.front().links;
-  Nanos end_ns = record.triggered_ns;
-  for (const Link& later : std::span(links).first(*cause.link)) {
-    if (later.delayed_by == DelayedBy::folded) return false;
-    end_ns -= later.duration_ns + later.wait_ns;
-  }
-  const Nanos length_ns = links[*cause.link].duration_ns;
+  if (to_ns - from_ns >= record.duration_ns || cause.runs > 1) return false;
+  const std::optional<Nanos> end_ns = end_of_run_ns(record, cause);
+  if (!end_ns) return false;
+  const Nanos length_ns = record.chains.front().links[cause.link.value()].duration_ns;
   return length_ns >= cause.excess_ns() &&
-         10 * (std::min(to_ns, end_ns) - std::max(from_ns, end_ns - length_ns)) < length_ns;
+         10 * (std::min(to_ns, *end_ns) - std::max(from_ns, *end_ns - length_ns)) < length_ns;
 }
 
 }  // namespace
 
 Nanos faults_of(const Record& record) {
   Nanos sum_ns = 0;
-  record.each_cause([&](const Cause& cause) {
-    if (cause.kind != CauseKind::op || cause.scope != CauseScope::all) sum_ns += cause.excess_ns();
-  });
+  record.each_cause([&](const Cause& cause) { sum_ns += fault_ns(cause); });
   return sum_ns;
 }
 
@@ -110,6 +109,7 @@ void StepBuilder::add_generation(Piece piece) {
       last_site_ = before.site;
     }
     if (!begin->unplaced.empty()) add_dropped(begin->unplaced);
+    if (may_be_quiet_step(piece)) doubt_last(kMayPrecedeQuietStep);
     end_step();
     if (!begin->number) return;
     doubt(begin->doubt);
@@ -149,6 +149,9 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
     barrier_ = *moved_to_;
     moved_to_.reset();
   }
+  if (const auto last = std::exchange(last_number_, number); last && *last < number)
+    stride_ = std::gcd(stride_, number - *last);
+  usual_.turn_to(raw(number) / std::max<std::uint64_t>(stride_, 1));
   usual_.set_rough(!output_ || number < output_->wanted_from);
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();
@@ -185,6 +188,7 @@ void StepBuilder::add_piece(const Piece& piece) {
   StepLeg& leg = leg_of(piece);
   ++leg.runs;
   leg.duration_ns += duration_ns;
+  leg.op_ns += op_ns;
   if (!leg.op.is_copy_of(*piece.op)) leg.op = *piece.op;
   if (usual_.part(piece.site).runs == 0) {
     StepJudge::add_seldom(leg, duration_ns, piece.ready_last,
@@ -194,7 +198,7 @@ void StepBuilder::add_piece(const Piece& piece) {
   if (const Record* record = piece.walked) {
     const bool longest = duration_ns > leg.longest_ns;
     if (longest) {
-      if (output_) leg.longest = std::make_shared<const Record>(*record);
+      leg.longest = std::make_shared<const Record>(*record);
       leg.longest_ns = duration_ns;
       for (CauseSum& known : leg.causes) known.cause.link.reset();
     }
@@ -325,8 +329,25 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const Nanos length_ns = next.second - open_->start_ns;
   if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
   if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
-  if (begins_at_.source().empty() || begins_at_.source() == kHoldsMessageLoop) doubt(kMayBeNoStep);
+  doubt_last(kMayBeNoStep);
   return true;
+}
+
+// A last output looks the same, and is taken for no step. So the step before it has the doubt.
+bool StepBuilder::may_be_quiet_step(const Piece& first) const {
+  const Nanos usual_ns = usual_.duration_ns().value_or(0);
+  return open_ && !begins_at_.name().empty() && !sites_[first.site].in_earlier_step &&
+         4 * std::abs(first.end_ns - first.start_ns - usual_ns) < usual_ns &&
+         usual_work_.in(first.walked) == UsualWork::Done::only_without_messages;
+}
+
+void StepBuilder::doubt_last(std::string_view clause) {
+  if (begins_at_.source().empty() || begins_at_.source() == kHoldsMessageLoop) doubt(clause);
+}
+
+void StepBuilder::doubt_if_followed(Nanos until_ns) {
+  const std::optional<Nanos> usual_ns = usual_.duration_ns();
+  if (open_ && usual_ns && 2 * (until_ns - open_->end_ns) > *usual_ns) doubt_last(kMayNotBeLast);
 }
 
 void StepBuilder::finish(bool guessed) {
@@ -389,7 +410,10 @@ void StepBuilder::add_row(const OpenStep& step) {
   }
   if (out_.size() == 0) out_ = {step.number, step.start_ns};
   std::size_t place = places_from_;
-  while (place < out_.places.size() && out_.places[place].op != longest_.op) ++place;
+  const auto fits = [&](const Place& one) {
+    return one.op == longest_.op && one.usual_ns == usual_.duration_ns();
+  };
+  while (place < out_.places.size() && !fits(out_.places[place])) ++place;
   if (place == out_.places.size()) {
     out_.places.push_back({longest_.op, longest_.op_typical_ns, usual_.duration_ns(), begins_at_,
                            barrier_, usual_.jitter_limit_ns()});

@@ -14,6 +14,7 @@ constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t kFarUnclaimedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
 constexpr std::uint64_t kBytesPerEvent = 400;
+constexpr Nanos kLateMailNs = 5 * kMilli;
 
 }  // namespace
 
@@ -127,14 +128,15 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
   if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
     event = std::move(first->second.event);
     unmatched_.erase(first);
-    if (claimed(address.first, payload.size(), sender_held)) give_credit(address, sender_held);
+    if (claimed(address.first, payload.size(), sender_held))
+      give_credit_for(origin, address, sender_held);
   } else {
     event = scheduler_.make_event();
     unmatched_.emplace(address, Unmatched{event, sender_held});
     // The sender may be held only for mail that has been claimed, and must hear of that.
     Account& account = accounts_[address.first];
     if (sender_held) ++account.holding;
-    if (sender_held && account.uncredited_bytes > 0) give_credit(address, false);
+    if (sender_held && account.uncredited_bytes > 0) give_credit_for(origin, address, false);
   }
   event->sender = address.first;
   event->payload = payload;
@@ -174,6 +176,15 @@ bool Mail::claimed(NodeId from, std::size_t payload_bytes, bool sender_held) {
   account.uncredited_bytes += payload_bytes + kBytesPerEvent;
   // Credit goes in lumps only while no sender can be waiting for it.
   return account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0;
+}
+
+// If the message was taken in late, its sender may be held by now, and has then waited for that.
+void Mail::give_credit_for(const Origin& mail, Address address, bool sender_held) {
+  std::optional<Origin> claim;
+  if (core_.profiler() != nullptr &&
+      mail.elapsed_ns + (core_.host().now() - mail.at) >= kLateMailNs)
+    core_.attempt([&] { claim = core_.profiler()->tracer().as_op(mail, core_.mesh()); });
+  give_credit(address, sender_held, claim ? &*claim : nullptr);
 }
 
 void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {
