@@ -94,12 +94,13 @@ TEST(AfterARestart, NoStepThatOnlySendsMessagesIsLost) {
   Scenario scenario{.step = {{Verb::sendrecv, 10 * kMilli}}, .steps = 400};
   mark_every_step(scenario);
   scenario.delays = {{185, 1, DelayKind::extra_work, 30 * kMilli}};
-  for (std::uint32_t point = 0; point < 60 && !HasFailure(); point += 2) {
+  for (std::uint32_t point = 0; point < 60 && !HasFailure(); ++point) {
     SCOPED_TRACE(point);
     const FaultedJob job(
-        scenario, {{NodeId{point / 2 % 2}, {2 * kSecond}, point}, {NodeId{0}, {3 * kSecond}}});
+        scenario, {{NodeId{point % 5 == 0 ? 1U : 0U}, {2 * kSecond}, point}, {NodeId{0}, {3 * kSecond}}});
     const std::map<Generation, Record> steps = job.saved();
     ASSERT_EQ(steps.size(), 400U);
+    EXPECT_EQ(job.open({"lastin_step"}).progress().dropped, 0U);
     EXPECT_EQ(steps.at(Generation{186}).cause.value().node, NodeId{1});
   }
 }

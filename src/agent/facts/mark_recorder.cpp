@@ -127,6 +127,8 @@ void MarkRecorder::write_ahead() {
   barriers_.commit();
   const Nanos now_ns = clock_.has_advanced() ? clock_.horizon().ns : 0;
   walked_.write(state.str(), pieces, now_ns, now_ns - kSealedWithinNs);
+  for (const ColumnRecorder* recorder : std::exchange(uncounted_, {})) barriers_.keep_count(*recorder);
+  barriers_.commit();
 }
 
 MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const NodeSet& ranks,
@@ -313,6 +315,7 @@ void MarkRecorder::tell_of_unfinished(Counter& counter, const MarkedStep& step) 
 void MarkRecorder::walk(MarkReport& report, ColumnRecorder& recorder) {
   report.row.last.time = {report.step.end_ns};
   report.row.call = &mark_site_;
+  if (std::ranges::count(uncounted_, &recorder) == 0) uncounted_.push_back(&recorder);
   recorder.add_mark(report.row, {report.step.start_ns}, walker_);
 }
 

@@ -82,7 +82,8 @@ class MarkRecorder {
   Walker& walker_;
   std::string epoch_reason_;
   SentLog walked_;      // Its pieces are reports of the steps that are walked from their marks.
-  MarkReports unkept_;  // Those that it has yet to be given.
+  MarkReports unkept_;  // Those that it has yet to be given,
+  std::vector<const ColumnRecorder*> uncounted_;  // and their barriers.
   SiteName mark_site_{.path = Label(kMarkCall)};
   std::vector<Counter> counters_;
   RunTime newest_heard_;  // When the latest of those was first heard of.

@@ -152,8 +152,11 @@ ColumnRecorder& Barriers::of_marks(const NodeSet& markers, const Group& among) {
   // A saved step may name a generation that a predecessor's writer had not sealed.
   Barrier& barrier = barriers_.at(id);
   drop_unrecorded(barrier);
-  numbering_.set(BarrierUse{id, 0, barrier.recorder.next() + 1});
   return *active_.emplace(id, &barrier.recorder).first->second;
+}
+
+void Barriers::keep_count(const ColumnRecorder& of_marks) {
+  numbering_.set(BarrierUse{of_marks.id(), 0, of_marks.next()});
 }
 
 ColumnRecorder* Barriers::find(std::string_view name) {

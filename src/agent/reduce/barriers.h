@@ -56,6 +56,8 @@ class Barriers {
   ColumnRecorder& bind(Communicator& communicator);
   // The barrier whose arrivals are those ranks' marks. It is open.
   ColumnRecorder& of_marks(const NodeSet& markers, const Group& among);
+  // Once steps that name its generations have been kept, no successor may use their numbers again.
+  void keep_count(const ColumnRecorder& of_marks);
   // Null unless one of this root's is open under that name.
   ColumnRecorder* find(std::string_view name);
   // A marked step began with that generation. Other roots' barriers are ignored.
