@@ -14,6 +14,8 @@ struct LoopCandidate {
   Generation end{};
   std::uint64_t effort = 0;
   CallHistory calls;
+  std::uint64_t saved = 0;  // Generations since `from`,
+  Generation seen_end{};    // and where they end with those that were dropped.
 };
 
 struct LoopOption {

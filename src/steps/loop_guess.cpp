@@ -22,6 +22,9 @@ constexpr std::uint64_t kMostGuessEffort = 600'000;
 constexpr std::size_t kCandidatesOfOneSize = 12;
 constexpr std::size_t kMostCandidates = 64;
 
+constexpr std::string_view kGuessedAmongDrops =
+    "many of the generations that would have shown the loop were dropped";
+
 class Guesser {
  public:
   Guesser(const SavedRun& run, const GuessScope& scope)
@@ -44,6 +47,7 @@ class Guesser {
   std::uint64_t take_in(const Facts& piece);
   void add_candidates();
   bool read_until(Nanos until_ns);
+  [[nodiscard]] bool lacks_much() const;
   [[nodiscard]] Making making_of(const LoopCandidate& candidate) const;
   [[nodiscard]] bool was_made_before(const Label& call) const;
   [[nodiscard]] std::optional<LoopOption> best() const;
@@ -135,13 +139,25 @@ bool Guesser::read_until(Nanos until_ns) {
       candidate.calls.add(some.columns, some.begin, some.end);
       candidate.effort += effort_of(some);
       candidate.end = some.columns.first + some.end;
+      candidate.saved += some.end - some.begin;
       return some.end == rows.end && candidate.effort < 2 * kMostGuessEffort;
+    };
+    const auto lose = [&](Generation /*first*/, Generation end, const std::string& /*reason*/) {
+      return candidate.seen_end = end, true;
     };
     const std::string& name = entry.first;
     run_.read(name, candidate.end, std::min(reach_.at(name).end, run_.barriers.at(name).end),
-              Detail::with_chains, {take});
+              Detail::with_chains, {take, lose});
   }
   return true;
+}
+
+// Then a loop may have turned unseen, or seem to hold what was made on both sides of a gap.
+bool Guesser::lacks_much() const {
+  return std::ranges::any_of(candidates_, [](const auto& entry) {
+    const LoopCandidate& one = entry.second;
+    return 4 * one.saved < 3 * (std::max(one.end, one.seen_end) - one.from);
+  });
 }
 
 Making Guesser::making_of(const LoopCandidate& candidate) const {
@@ -232,6 +248,8 @@ StepRule Guesser::rule_of(LoopOption chosen) const {
   }
   if (holds_message_loop(chosen))
     loop.doubt += (loop.doubt.empty() ? "" : "; ") + std::string(kHoldsMessageLoop);
+  if (lacks_much())
+    loop.doubt += (loop.doubt.empty() ? "" : "; ") + std::string(kGuessedAmongDrops);
   return {.members = chosen.on->members,
           .barrier = first->barrier,
           .from = start_of(*first),
@@ -287,7 +305,8 @@ Guess Guesser::look() {
                       });
     if (const std::optional<LoopOption> found = best(); found && !found->loop.is_too_fast()) {
       const MainLoop& loop = found->loop;
-      if (last || loop.covers_ns >= (loop.settled ? kLeastLoopNs : kLongestDoubtNs))
+      if (last ||
+          loop.covers_ns >= (loop.settled && !lacks_much() ? kLeastLoopNs : kLongestDoubtNs))
         return {rule_of(*found)};
     }
     behind = behind && at_ns >= look_ns + kSecond;

@@ -213,8 +213,11 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
       rule.loop.at_top |= loop.loop.at_top && calls.role_of(loop.loop.begins.name()).once;
     }
     // The generations that an agent lost have had their share of turns.
-    if (counted > 0 && counted < raw(barrier.end))
-      turns = std::llround(static_cast<double>(turns) * static_cast<double>(raw(barrier.end)) /
+    // But facts that broke off say nothing of how far each barrier's log has come since.
+    const std::uint64_t all =
+        raw(run.has_closed(kFactsLog) || counted == 0 ? barrier.end : barrier.counts.back()->end);
+    if (counted > 0 && counted < all)
+      turns = std::llround(static_cast<double>(turns) * static_cast<double>(all) /
                            static_cast<double>(counted));
     ranked.emplace_back(Standing{turns > 0, of_loop, barrier.members.size(), turns},
                         std::move(rule));

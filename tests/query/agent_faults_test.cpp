@@ -96,8 +96,8 @@ TEST(AfterARestart, NoStepThatOnlySendsMessagesIsLost) {
   scenario.delays = {{185, 1, DelayKind::extra_work, 30 * kMilli}};
   for (std::uint32_t point = 0; point < 60 && !HasFailure(); ++point) {
     SCOPED_TRACE(point);
-    const FaultedJob job(
-        scenario, {{NodeId{point % 5 == 0 ? 1U : 0U}, {2 * kSecond}, point}, {NodeId{0}, {3 * kSecond}}});
+    const FaultedJob job(scenario, {{NodeId{point % 5 == 0 ? 1U : 0U}, {2 * kSecond}, point},
+                                    {NodeId{0}, {3 * kSecond}}});
     const std::map<Generation, Record> steps = job.saved();
     ASSERT_EQ(steps.size(), 400U);
     EXPECT_EQ(job.open({"lastin_step"}).progress().dropped, 0U);
@@ -145,6 +145,27 @@ TEST(InAnOutage, TheLargerModelGivesTheMarkedSteps) {
   mark_every_step(scenario);
   take_away(scenario, FaultKind::cut, NodeId{1}, kSecond, 70 * kSecond);
   EXPECT_EQ(FaultedJob(scenario).open().log.info.members.size(), 3U);
+}
+
+TEST(InAnOutage, ARankThatSleepsAsItWaitsIsNotBlamed) {
+  Scenario scenario = busy_halos(1'000);
+  scenario.step.back().verb = Verb::allreduce;
+  // So that each walk begins on the rank that waited.
+  for (std::uint32_t step = 1; step <= scenario.steps; ++step)
+    scenario.uneven_ns[{100 * step - 1, 0}] = 100 * kMicro;
+  scenario.sleeps_in_waits = true;
+  for (std::uint32_t step = 20; step < scenario.steps; step += 20)
+    scenario.delays.push_back({100 * step, 1, DelayKind::extra_work, 100 * kMilli});
+  take_away(scenario, FaultKind::cut, NodeId{1}, 3 * kSecond, 13 * kSecond);
+  std::size_t named = 0;
+  for (const auto& [number, record] : FaultedJob(scenario).saved({"world"})) {
+    if (!record.cause || !record.cause->charged_to_node() ||
+        record.cause->excess_ns() < 50 * kMilli)
+      continue;
+    EXPECT_EQ(record.cause->node, NodeId{1}) << raw(number);
+    ++named;
+  }
+  EXPECT_EQ(named, scenario.delays.size());
 }
 
 TEST(InAnOutage, RanksThatSleptMeanwhileWereNotStoppedWithTheirAgent) {

@@ -127,7 +127,8 @@ void MarkRecorder::write_ahead() {
   barriers_.commit();
   const Nanos now_ns = clock_.has_advanced() ? clock_.horizon().ns : 0;
   walked_.write(state.str(), pieces, now_ns, now_ns - kSealedWithinNs);
-  for (const ColumnRecorder* recorder : std::exchange(uncounted_, {})) barriers_.keep_count(*recorder);
+  for (const ColumnRecorder* recorder : std::exchange(uncounted_, {}))
+    barriers_.keep_count(*recorder);
   barriers_.commit();
 }
 

@@ -261,6 +261,9 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
 void Surveys::find_absence(const Question& question, const Question::Awaited& awaited, Rank& peer,
                            Answer& answer) const {
   const Nanos window_ns = question.to - question.from;
+  // A long op then stands in for the post at its end, and an outage has widened this host's error.
+  const Nanos unseen_error_ns =
+      question.about == Question::About::absences_and_waits ? error_against_waiter_ns(question) : 0;
   const auto lanes = static_cast<std::uint16_t>(peer.lanes().size());
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {
     const LaneHistory& history = peer.lanes()[lane];
@@ -273,8 +276,9 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
       const RunTime to = std::min(stretch.to, question.to);
       const bool takes_part = std::ranges::any_of(
           stretch.awaited, [&](const auto& post) { return fits(awaited, question.waiter, post); });
-      const bool back_in_time = stretch.to < question.to + question.error_ns &&
-                                stretch.to <= question.followed.limit(peer.id(), lane);
+      const bool back_in_time =
+          stretch.to < question.to + std::max(question.error_ns, unseen_error_ns) &&
+          stretch.to <= question.followed.limit(peer.id(), lane);
       if (awaited.action == Action::own) {
         // Of calls that began alike, the largest held the lock for which the others queued, however
         // slow those were to wake. Of equals that lasted alike, it was the first to end.
