@@ -32,6 +32,8 @@ bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos
   if (to_ns - from_ns >= record.duration_ns || cause.runs > 1) return false;
   const std::optional<Nanos> end_ns = end_of_run_ns(record, cause);
   if (!end_ns) return false;
+  // Another component's delay from before the generation holds up its first part.
+  if (from_ns <= record.triggered_ns - record.duration_ns) from_ns = 0;
   const Nanos length_ns = record.chains.front().links[cause.link.value()].duration_ns;
   return length_ns >= cause.excess_ns() &&
          10 * (std::min(to_ns, *end_ns) - std::max(from_ns, *end_ns - length_ns)) < length_ns;

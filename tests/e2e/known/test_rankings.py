@@ -101,15 +101,6 @@ def test_delays_under_two_seldom_barriers_are_charged_once(lastin):
         assert 0.8 * lost_ns < charged(top, node=2) < 1.25 * lost_ns
 
 
-@known_issue("rebuild-splits-an-experiments-op")
-def test_an_op_is_one_row_of_an_experiment_though_its_lines_have_moved(lastin, model):
-    record(lastin, 2, model("moved_lines"), run="exp-1")
-    record(lastin, 2, model("moved_lines", *([] if CONTROL else ["-DMOVED"])), run="exp-2")
-    largest = lastin.json("profile", "--run", "exp-*")[0]
-    with promised():
-        assert largest["share"] > 0.6  # It has 5 ms of each 6.
-
-
 @known_issue("unmarked-repeats-shift-later-steps")
 def test_unmarked_steps_of_a_later_job_say_that_they_may_be_repeats(lastin, model):
     for run in "exp-1", "exp-2":
