@@ -1,11 +1,13 @@
-# srun-export-leaks-a-preload
+# `srun --export` let a site's preload through
 
-Open. Found by a model testing the fixes after 535f446.
+Fixed. Found by a model testing the work since 535f446, which has it too.
 
-**How it showed.** The environment preloaded one PMPI tool, as a site's module does, and the job kept it from its ranks by `srun --export=NONE`, or gave them another by `--export=LD_PRELOAD=...`.
-Alone, under Slurm 22.05, the ranks had no tool or only the second. Under lastin they had the first in front, and the second's report was missing. Version 0.3.0 does the same.
+**How it showed.** The environment preloads tool A, and `--export=LD_PRELOAD=B` or `--export=NONE` keeps it from the ranks. Under lastin they got A, ahead of B.
 
-**Cause.** `with_own_exports` (`src/probe/mpi/preload/srun_exports.cpp`) puts the name `LD_PRELOAD` on the list. That exports all of `srun`'s own value, and not only lastin's library.
-By the code, `-genvnone` and Open MPI's lists give other hosts the user's part likewise.
+**Cause.** lastin puts `LD_PRELOAD` on the list, which exports all of srun's value (`src/probe/mpi/preload/srun_exports.cpp`).
 
-**Test.** `test_a_preload_that_srun_would_keep_back_reaches_no_rank` in `tests/e2e/known/test_launcher.py`, with a stand-in for `srun`.
+**Fix.** Unless the user's list lets that value through, it is cut down to lastin's library and what the list gives. It cost nothing.
+
+**Left.** By the code, Hydra's `-genvnone` and Open MPI's other hosts get the user's preloads likewise. That was not run.
+
+**Test.** `test_sruns_tasks_get_a_sites_preload_only_if_they_would_alone` in `tests/e2e/test_prefix.py`.

@@ -7,6 +7,7 @@
 #include "arrival/holdups.h"
 #include "base/bytes.h"
 #include "clock/bracket.h"
+#include "clock/pause_detector.h"
 #include "record/message.h"
 
 namespace lastin {
@@ -14,14 +15,19 @@ namespace lastin {
 // How a message came.
 struct Envelope {
   NodeId from{};
-  LocalTime received;                // By the kernel's stamp, where there is one.
-  const Bracket* bracket;            // Of the edge with `from`. It lives as long as the Post.
-  bool far = false;                  // From another host.
-  const Holdups* holdups = nullptr;  // Of that edge too, if lastin carried the message.
+  LocalTime received;                     // By the kernel's stamp, where there is one.
+  const Bracket* bracket;                 // Of the edge with `from`. It lives as long as the Post.
+  bool far = false;                       // From another host.
+  const Holdups* holdups = nullptr;       // Of that edge too, if lastin carried the message.
+  const PauseDetector* pauses = nullptr;  // This node's, if the message is the application's too.
 
   // The part of the message's way for which this node kept it from coming.
   [[nodiscard]] Nanos held_up_ns(Nanos transit_ns) const {
-    return holdups != nullptr ? holdups->within_ns(transit_ns, received) : 0;
+    // Twice the longest time between two resends.
+    constexpr Nanos kResentNs = 800 * kMilli;
+    return std::max(
+        holdups != nullptr ? holdups->within_ns(transit_ns, received) : 0,
+        pauses != nullptr ? pauses->kept_out_ns(received - transit_ns, received, kResentNs) : 0);
   }
 };
 
@@ -49,6 +55,15 @@ class Post {
   virtual void send_lazily(NodeId to, std::string_view message) { send(to, message); }
   // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
   virtual void route(NodeId to, std::string_view message) = 0;
+  // The same for a barrier's records. Between two of its members, it passes only members.
+  virtual void route_for(BarrierId /*barrier*/, NodeId to, std::string_view message) {
+    route(to, message);
+  }
+  // This node's number for the tree that such a message takes, which is zero for the world's. Only
+  // those that take one tree keep their order.
+  [[nodiscard]] virtual std::size_t tree_to(BarrierId /*barrier*/, NodeId /*to*/) const {
+    return 0;
+  }
 
   // The latest kKeptLateSends, oldest first.
   [[nodiscard]] virtual std::span<const LateSend> late_sends() const { return {}; }

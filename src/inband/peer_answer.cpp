@@ -216,8 +216,7 @@ Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question, 
     for (const Stall& stall : release.stalls->rest.all()) {
       const bool own =
           stall.kind == CauseKind::relay ? stall.node == self : release.by == DelayedBy::message;
-      if (own && (stall.kind == CauseKind::relay || stall.node != question.stalled_at))
-        lost_ns += excess_ns(stall);
+      if (own && stall.node != question.stalled_at) lost_ns += excess_ns(stall);
     }
     most_ns = std::max(most_ns, lost_ns);
   }
@@ -306,7 +305,8 @@ PeerAnswer PeerAnswer::decode(ByteReader& in) {
 }
 
 void PeerAnswerer::on_question(ByteReader& in) {
-  answer({in.node(), PeerQuestion::decode(in), std::string(in.rest())},
+  answer({in.node(), PeerQuestion::decode(in), ByteReader(in).fixed<BarrierId>(),
+          std::string(in.rest())},
          put_off_.size() < kMostPutOff);
 }
 
@@ -343,7 +343,7 @@ void PeerAnswerer::answer(Asked asked, bool may_wait) {
   ByteWriter& out = post_.compose(MessageType::peer_answer);
   out.bytes(asked.address);
   told.encode(out);
-  post_.route(asked.root, out.view());
+  post_.route_for(asked.barrier, asked.root, out.view());
 }
 
 }  // namespace lastin
