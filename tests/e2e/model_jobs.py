@@ -138,28 +138,11 @@ def processes_on(host):
     return [one for one in psutil.process_iter(["name"]) if network(one) == own]
 
 
-def agent_on(host):
-    return wait_until(lambda: [one for one in processes_on(host)
-                               if one.info["name"] == "lastin-agent"], what="an agent")[0]
-
-
-def kill_step(host, program):
-    """One that was started AS_A_STEP. Its agent does not get to see the rank's end."""
-    [rank] = [one for one in processes_on(host) if one.info["name"] == program.name]
-    agent_on(host).suspend()
-    rank.parent().kill()
-
-
 def drop(host, rule):
     """The host silently drops the incoming packets that fit, until the result is called."""
     host.shell("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; "
                f"add rule ip t c {rule} drop'")
     return lambda: host.shell("nft delete table ip t")
-
-
-def cut_agents(host):
-    """MPI itself uses TCP."""
-    return drop(host, "meta l4proto udp")
 
 
 def throttle(host):

@@ -11,9 +11,6 @@ foreach(program IN LISTS programs)
   target_link_libraries(${name} PRIVATE lastin Threads::Threads)
 endforeach()
 
-add_executable(simulated_outages simulated_outages.cpp)
-target_link_libraries(simulated_outages PRIVATE lastin_mpi_sim)
-
 # Never built: the tests compile these with mpicc. This tells clang-tidy how to read them.
 if(TARGET mpi::ompi-c)
   file(GLOB programs CONFIGURE_DEPENDS mpi/*.c)

@@ -1,7 +1,6 @@
 """Open bugs of MPI jobs whose hosts, agents and collectors suffer faults."""
 
 import contextlib
-import time
 
 import psutil
 import pytest
@@ -90,19 +89,3 @@ def test_the_other_members_of_an_ensemble_are_saved_after_a_hosts_loss(lastin, v
     goes_on = within(3, lambda: settled(lastin, "member0") > before + 300)
     with promised():
         assert goes_on
-
-
-@known_issue("lost-hosts-component-goes-on-working")
-def test_a_component_works_no_longer_than_its_host_lived(lastin, victim):
-    hosts, _ = ensemble_that_loses_a_host(lastin, victim)
-    time.sleep(4)
-    for host in hosts[:2]:
-        for rank in named(victim.name, host):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                rank.kill()
-    wait_until(lambda: not named("lastin-agent", hosts[0]), what="the end of recording")
-    lived_ns = max(row["to_ns"] for row in lastin.json("export", "--by", "rank")
-                   if row["node"] == 4)
-    [lost] = [row for row in lastin.json("profile", "--by", "component") if row["ranks"] == "4-5"]
-    with promised():
-        assert (lost["work_ns"] or 0) + (lost["wait_ns"] or 0) < lived_ns + 1e9

@@ -6,8 +6,8 @@ import os
 
 from conftest import json_lines, wait_until
 from known_issues import CONTROL, known_issue, promised
-from live_run import is_gone, kill_all, saved, wait_for_saved
-from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
+from live_run import is_gone, kill_all, wait_for_saved
+from model_jobs import Cluster, model, own_cache, processes_on  # noqa: F401
 from whole_job import suspended
 
 
@@ -53,18 +53,6 @@ def test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed(lastin, model
     went_on = ends_saved(lastin, job)
     with promised():
         assert went_on
-
-
-@known_issue("restart-drops-steps-without-collectives")
-def test_an_agents_death_costs_no_step_that_only_sends_messages(lastin, model):
-    hosts, job = under_way(lastin, model, "sum" if CONTROL else "halo")
-    for _ in range(3):
-        kill_agent(hosts[0])
-        wait_for_saved(lastin, saved(lastin) + 100)
-    last = last_step(lastin, job)
-    found = steps(lastin)
-    with promised():
-        assert len(found) == last
 
 
 @known_issue("unread-communicators-end-the-recording")

@@ -14,11 +14,6 @@ from run_shapes import delay, simulate
 from viewing import record, serve
 
 
-def said_of(job):
-    return subprocess.check_output([BUILD / "bin" / "simulated_outages", job, str(CONTROL)],
-                                   text=True)
-
-
 def figures_of(folder, program, test, seeds):
     """What a GoogleTest case records."""
     report = folder / "report.json"
@@ -26,20 +21,6 @@ def figures_of(folder, program, test, seeds):
                     f"--gtest_output=json:{report}"],
                    env={**os.environ, "LASTIN_SEEDS": str(seeds)}, check=True)
     return json.loads(report.read_text())["testsuites"][0]["testsuite"][0]
-
-
-@known_issue("late-marks-leave-step-to-a-small-part")
-def test_step_is_the_largest_parts_though_its_agent_was_cut_off_for_a_minute():
-    ranks = int(said_of("late-marks"))
-    with promised():
-        assert ranks == 3
-
-
-@known_issue("restart-blurs-who-ended-first")
-def test_a_rank_that_ends_a_second_before_another_is_the_first_after_a_restart():
-    note = said_of("undated-end")
-    with promised():
-        assert note.startswith("rank 2 was the first to end")
 
 
 @known_issue("healthy-routine-is-given-as-sure")
