@@ -6,4 +6,9 @@ Open. Found by the generated jobs of `tests/less_evidence`.
 
 **Cause.** For the guess, as read from the code: it sees only the saved generations, and passes over gaps. The choice of `--step-at` was not traced. A first guess, that the wanted barrier had no saved step and so the next was taken, was a bug too and is fixed, but was not this one.
 
+**Mended in part.** `--step-at` scaled a barrier's turns by how far its log had come, also where the facts had broken off before that. It no longer does.
+While over a quarter of a barrier's generations so far are dropped, the guess waits for more, for up to a minute, and one that is made even so has a doubt. Seeds 1060 and 1092 of `less_evidence` hold that in the gate.
+
+**Left.** A run that ends before enough is saved can still get another loop, now with that doubt. A job that is ended in its first second can have turned only its inner loop, and gets that with no doubt.
+
 **Test.** `test_a_fault_in_the_first_seconds_leaves_the_same_steps` in `tests/e2e/known/test_final.py`, which is expected to fail.

@@ -6,4 +6,8 @@ Open. Found by the generated jobs of `tests/less_evidence`.
 
 **Cause.** Not traced.
 
+**Mended in part.** The delay that went to a healthy rank was `outage-gives-step-later-steps-causes`, and seed 167 holds that in the gate.
+
+**Left.** No rank is wrongly named in the other two. Both are about work that all ranks do seldom, which gets another op's name, or is a cause only after a restart. Baselines are learnt anew then, which is the likely reason.
+
 **Test.** `test_an_agents_absence_changes_no_cause` in `tests/e2e/known/test_final.py`, which is expected to fail.

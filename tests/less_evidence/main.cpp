@@ -10,10 +10,8 @@ namespace lastin::less_evidence {
 namespace {
 
 // Faults and answers that an open bug still breaks often. tests/e2e/known/ asks for each by name.
-const std::set<std::string> kOpen{
-    "coupled/full-buffer/causes",  "coupled/pause/causes",    "coupled/pause/profile",
-    "coupled/pause/top",           "coupled/restart/causes",  "coupled/silent-peer/causes",
-    "coupled/silent-peer/profile", "coupled/silent-peer/top", "coupled/undelivered/top"};
+const std::set<std::string> kOpen{"coupled/pause/causes", "coupled/restart/causes",
+                                  "coupled/silent-peer/causes"};
 
 struct Options {
   std::uint64_t first = 0;

@@ -17,29 +17,26 @@ def check(name, seed):
 
 @known_issue("outage-changes-coupled-charges")
 @pytest.mark.parametrize("name, seed", [
-    ("full-buffer/causes", 260), ("pause/causes", 124), ("pause/profile", 252), ("pause/top", 252),
-    ("restart/causes", 28), ("silent-peer/causes", 12), ("silent-peer/profile", 4),
-    ("silent-peer/top", 4), ("undelivered/top", 116)])
+    ("full-buffer/causes", 260), ("pause/causes", 124), ("restart/causes", 28),
+    ("silent-peer/causes", 12), ("undelivered/top", 116)])
 def test_a_fault_changes_no_charge_in_a_coupled_job(name, seed):
     check(f"coupled/{name}", seed)
 
 
 @known_issue("outage-moves-part-of-a-delay")
-@pytest.mark.parametrize("name, seed", [
-    ("pause/causes", 167), ("silent-peer/causes", 120), ("restart/causes", 1160)])
+@pytest.mark.parametrize("name, seed", [("silent-peer/causes", 120), ("restart/causes", 1160)])
 def test_an_agents_absence_changes_no_cause(name, seed):
     check(f"single/{name}", seed)
 
 
 @known_issue("ended-job-misreads-its-last-steps")
-@pytest.mark.parametrize("name, seed", [("steps", 296), ("causes", 427), ("top", 235)])
+@pytest.mark.parametrize("name, seed", [("steps", 296)])
 def test_sigterm_changes_nothing_in_the_steps_before_it(name, seed):
     check(f"single/terminated/{name}", seed)
 
 
 @known_issue("early-loss-changes-the-steps")
 @pytest.mark.parametrize("name, seed", [
-    ("single/full-buffer/steps", 1176), ("coupled/full-buffer/steps", 1092),
-    ("coupled/undelivered/steps", 1060), ("coupled/terminated/steps", 1116)])
+    ("single/full-buffer/steps", 1176), ("coupled/terminated/steps", 1116)])
 def test_a_fault_in_the_first_seconds_leaves_the_same_steps(name, seed):
     check(name, seed)

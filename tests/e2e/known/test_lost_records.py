@@ -1,10 +1,9 @@
 """Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
 
-import contextlib
 import ctypes
 import os
 
-from conftest import json_lines, wait_until
+from conftest import json_lines
 from known_issues import CONTROL, known_issue, promised
 from live_run import is_gone, kill_all, wait_for_saved
 from model_jobs import Cluster, model, own_cache, processes_on  # noqa: F401
@@ -14,14 +13,6 @@ from whole_job import suspended
 def helpers(host, *roles):
     return [one for one in processes_on(host) if not is_gone(one)
             and one.info["name"] in {f"lastin-{role}" for role in roles}]
-
-
-def kill_agent(host):
-    """Returns once it is dead, or at once if no successor comes."""
-    with contextlib.suppress(AssertionError):
-        agents = wait_until(lambda: helpers(host, "agent"), 1)
-        kill_all(agents)
-        wait_until(lambda: all(map(is_gone, agents)))
 
 
 def under_way(lastin, model, how, count=2):
