@@ -530,6 +530,7 @@ void Agent::watch_contact() {
 void Agent::on_tick(LocalTime now) {
   if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
   watch_contact();
+  guard([&] { walker_.on_tick(); });
   guard([&] {
     if (!has_read_ || !reviews_.is_due(now)) return;
     const LocalTime began = mesh().now();

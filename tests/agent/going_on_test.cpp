@@ -46,6 +46,54 @@ TEST(GoingOn, SurvivorsAreRecordedAfterAllRanksOfAnotherHostHaveEnded) {
   }
 }
 
+// A late op is held against all hosts' ranks. Each 50th step is slow on all, and blames no rank.
+Scenario ensemble_with_output(std::uint32_t hosts) {
+  Scenario scenario = ensemble_of(hosts);
+  for (std::uint32_t call = 50; call < kEnsembleSteps; call += 50)
+    scenario.common_ns[call] = 50 * kMilli;
+  return scenario;
+}
+
+TEST(GoingOn, ALostHostHoldsUpNoBarrierThatHasNoRankThere) {
+  for (const auto& [hosts, lost] : {std::pair(3U, 2U), {3U, 1U}, {3U, 0U}, {20U, 7U}}) {
+    Scenario scenario = ensemble_with_output(hosts);
+    scenario.conditions.faults = {{sim::FaultKind::vanish, NodeId{2 * lost}, {}, {3 * kSecond}}};
+    const Execution execution(scenario);
+    Ledger ledger;
+    Job job(execution, ledger);
+    job.run_until({25 * kSecond});
+    for (std::uint32_t host = 0; host < hosts; ++host) {
+      if (host == lost) continue;
+      SCOPED_TRACE(testing::Message() << "host " << host << " of " << hosts << ", lost " << lost);
+      const Ledger::Log& log = member_on(ledger, host);
+      ASSERT_GT(log.records.size(), 100);
+      EXPECT_GT(log.records.back().triggered_ns, job.run_time_ns({24 * kSecond}));
+      EXPECT_THAT(log.dropped, testing::IsEmpty());
+      for (const Record& record : log.records) {
+        record.each_cause([](const Cause& cause) {
+          EXPECT_FALSE(cause.kind == CauseKind::op && cause.charged_to_node() &&
+                       cause.excess_ns() > 10 * kMilli);
+        });
+      }
+    }
+  }
+}
+
+TEST(GoingOn, OtherHostsAreAskedAgainOnceACutIsOver) {
+  Scenario scenario = ensemble_with_output(3);
+  scenario.conditions.faults = {
+      {sim::FaultKind::cut, NodeId{4}, {}, {3 * kSecond}, {15 * kSecond}}};
+  const Execution execution(scenario);
+  Ledger ledger;
+  Job job(execution, ledger);
+  EXPECT_TRUE(job.finish());
+  EXPECT_THAT(judge(execution, job, ledger).complaints, testing::IsEmpty());
+  const std::vector<Record>& records = member_on(ledger, 0).records;
+  EXPECT_EQ(records.at(399).cause.value().kind, CauseKind::unknown);
+  EXPECT_NE(records.at(99).cause.value().kind, CauseKind::unknown);
+  EXPECT_EQ(records.at(999).cause.value().kind, records.at(99).cause.value().kind);
+}
+
 TEST(GoingOn, AnAgentThatIsKilledAgainAndAgainIsStartedLaterButNeverGivenUp) {
   agent::RestartPolicy policy(NodeId{2});
   LocalTime now{kSecond};

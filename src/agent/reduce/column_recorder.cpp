@@ -304,7 +304,8 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
                 .path = Path(links, skims),
                 .ordinary = ordinary,
                 .skims = skims,
-                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began, of_marks_}});
+                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began, of_marks_,
+                           static_cast<std::uint32_t>(group_.agents.size())}});
   };
   start(row.last);
   for (const Contender& tie : ties) {

@@ -33,6 +33,7 @@ constexpr Nanos kAskingToDoubleNs = 50 * kMilli;
 constexpr Nanos kAlwaysAskedOneIn = 8;
 // An answer that a cut or a paused agent held up says nothing of the next.
 constexpr Nanos kLongestCountedAnswerNs = 50 * kMilli;
+constexpr std::uint64_t kTicksOfPatience = 25;
 // Each agent may hold new walks back for a while, which must not add up over a walk's hops.
 constexpr Nanos kOldestHeldNs = 200 * kMilli;
 
@@ -65,6 +66,10 @@ Nanos call_limit_ns(const OpKind& op, Nanos without_baseline_ns) {
   const std::optional<Baseline>& baseline = op.call_series->baseline();
   return baseline ? baseline->limit_ns(std::max(kCallFloorNs, baseline->median_ns / 2))
                   : without_baseline_ns;
+}
+
+bool is_wider(const Group* asked, const Walk& walk) {
+  return asked != nullptr && asked->agents.size() > walk.origin.hosts;
 }
 
 bool is_own(const Stretch& call) {
@@ -342,14 +347,52 @@ bool Walker::ask(Wait& wait) {
 }
 
 bool Walker::ask_others(Wait& wait) {
+  const Group* const asked =
+      std::ranges::max(wait.question.awaited, {}, [](const Question::Awaited& awaited) {
+        return awaited.group != nullptr ? awaited.group->agents.size() : 0;
+      }).group;
+  if (is_hopeless(wait.walk, asked)) return do_without_answer(wait), true;
   wait.walk.effort += kEffortOfMessages;
   const auto parked = std::make_shared<Wait>(std::move(wait));
-  const LocalTime asked = post_.now();
-  surveys_.ask(parked->question, parked->call, [this, parked, asked](const Answer& answer) {
-    parked->walk.asking_ns += std::min(post_.now() - asked, kLongestCountedAnswerNs);
-    if (on_answer(*parked, answer)) advance(*parked);
-  });
+  surveys_.ask(parked->question, parked->call,
+               [this, unpark = park(parked, asked)](const Answer& answer) {
+                 if (const auto own = unpark(); own && on_answer(*own, answer)) advance(*own);
+               });
   return false;
+}
+
+Walker::Unpark Walker::park(const std::shared_ptr<Wait>& wait, const Group* asked) {
+  const bool impatient = is_wider(asked, wait->walk);
+  if (impatient) impatient_[++parkings_] = {wait, asked, ticks_ + kTicksOfPatience};
+  return [this, wait, asked, number = impatient ? parkings_ : 0, since = post_.now()] {
+    if (number != 0 && impatient_.erase(number) == 0) {
+      if (--unanswered_[asked] == 0) unanswered_.erase(asked);
+      return std::shared_ptr<Wait>();
+    }
+    wait->walk.asking_ns += std::min(post_.now() - since, kLongestCountedAnswerNs);
+    return wait;
+  };
+}
+
+bool Walker::is_hopeless(const Walk& walk, const Group* asked) const {
+  return unanswered_.contains(asked) && is_wider(asked, walk);
+}
+
+// Ticks stand still while this agent does, and so cannot have heard the others.
+void Walker::on_tick() {
+  for (++ticks_; !impatient_.empty() && impatient_.begin()->second.due_tick <= ticks_;) {
+    const Impatient one = std::move(impatient_.extract(impatient_.begin()).mapped());
+    ++unanswered_[one.asked];
+    do_without_answer(*one.wait);
+    advance(*one.wait);
+  }
+}
+
+void Walker::do_without_answer(Wait& wait) {
+  if (!wait.call.call) return leave_unjudged(wait);
+  wait.released = std::max(wait.call.from, wait.walk.since);
+  const LaneHistory& lane = ranks_.find(wait.walk.rank).lanes()[wait.walk.lane];
+  pass_over(wait, wait.call.to - wait.released - lane.mean_ns(wait.call));
 }
 
 bool Walker::on_answer(Wait& wait, const Answer& answer) {
@@ -420,9 +463,12 @@ bool Walker::look_for_slow_link(Wait& wait) {
                                        wait.op->site,  wait.call.position,
                                        wait.call.to,   wait.call.to - wait.released};
   if (links_.knows(suspect, wait.slow_link)) return follow_slow_link(wait);
-  const auto parked = std::make_shared<Wait>(std::move(wait));
-  links_.ask(suspect, [this, parked, asked = post_.now()](const std::optional<SlowLink>& found) {
-    parked->walk.asking_ns += std::min(post_.now() - asked, kLongestCountedAnswerNs);
+  // Any host may be asked for a comparison.
+  if (is_hopeless(wait.walk, &world_)) return do_without_answer(wait), true;
+  const Unpark unpark = park(std::make_shared<Wait>(std::move(wait)), &world_);
+  links_.ask(suspect, [this, unpark](const std::optional<SlowLink>& found) {
+    const std::shared_ptr<Wait> parked = unpark();
+    if (!parked) return;
     parked->slow_link = found;
     if (follow_slow_link(*parked)) advance(*parked);
   });
@@ -562,6 +608,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.varint(walk.origin.margin_ns);
   out.varint(walk.origin.slow_ns);
   encode(walk.origin.earliest, out);
+  out.varint(walk.origin.hosts);
   walk.members.encode(out);
   out.varint(walk.owed_ns);
   out.varint(walk.spare_ns);
@@ -597,6 +644,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.asking_ns = length();
   walk.origin = {static_cast<std::uint16_t>(in.at_most(0xffff)), decode_run_time(in), length(),
                  length(), decode_run_time(in)};
+  walk.origin.hosts = word();
   walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
   walk.spare_ns = length();

@@ -45,9 +45,10 @@ struct Walk {
     std::uint16_t lane = 0;
     RunTime time;
     Nanos margin_ns = 0;
-    Nanos slow_ns = 0;     // By how much the generation was longer than usual, if that is known.
-    RunTime earliest;      // When the previous generation that ended at the same op began.
-    bool at_mark = false;  // It is a call of lastin_step(), which lies inside an op.
+    Nanos slow_ns = 0;        // By how much the generation was longer than usual, if that is known.
+    RunTime earliest;         // When the previous generation that ended at the same op began.
+    bool at_mark = false;     // It is a call of lastin_step(), which lies inside an op.
+    std::uint32_t hosts = 0;  // Those that its barrier has ranks on.
   } origin;
   // These two are of a second walk. With the barrier's members, it goes further back until it meets
   // one.
@@ -132,6 +133,10 @@ class Walker {
   void on_message(Topic topic, ByteReader& in);
   // Takes each walk that has begun, or has come here, as far as it can go for now.
   void run();
+  // Five times a second. A lost host must not hold up barriers that have no rank there, so a walk
+  // does without an answer from more hosts than its barrier has, once that has taken five seconds.
+  // What it asked about is then `unknown`.
+  void on_tick();
   [[nodiscard]] bool can_run() const { return !queue_.empty(); }
   [[nodiscard]] bool idle() const { return queue_.empty() && gathered_.empty(); }
   // For run(). Their roots may take some back.
@@ -153,6 +158,19 @@ class Walker {
     std::optional<SlowLink> slow_link;
   };
 
+  // One that needs the answer of these ranks' agents, but can do without.
+  struct Impatient {
+    std::shared_ptr<Wait> wait;
+    const Group* asked = nullptr;
+    std::uint64_t due_tick = 0;
+  };
+  // Called with the answer. Gives the walk back, or null if that has gone on.
+  using Unpark = std::function<std::shared_ptr<Wait>()>;
+
+  Unpark park(const std::shared_ptr<Wait>& wait, const Group* asked);
+  [[nodiscard]] bool is_hopeless(const Walk& walk, const Group* asked) const;
+  void do_without_answer(Wait& wait);
+  void leave_unjudged(Wait& wait);
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
   void advance(Wait& wait);
   void finish(Walk&& walk);
@@ -192,6 +210,10 @@ class Walker {
   std::vector<Walk> queue_;
   std::map<WalkId, Walk> first_walks_;  // Whose second ones are under way.
   std::uint64_t calls_seen_ = 0;
+  std::uint64_t ticks_ = 0;
+  std::uint64_t parkings_ = 0;
+  std::map<std::uint64_t, Impatient> impatient_;    // Oldest first.
+  std::map<const Group*, std::size_t> unanswered_;  // Questions whose walks have gone on.
 };
 
 }  // namespace lastin::agent

@@ -210,10 +210,16 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
     return end_work(wait, near), true;
   if (is_short && compare_short(wait, near, excess_ns)) return true;
   if (walk.may_ask_about(excess_ns)) return ask_others(wait);
-  // All ranks may have done alike, so this one is not charged.
-  list_work(walk, Link(wait.work), work);
-  if (baseline) walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
-  return true;
+  return leave_unjudged(wait), true;
+}
+
+// All ranks may have done alike, so this one is not charged.
+void Walker::leave_unjudged(Wait& wait) {
+  list_work(wait.walk, Link(wait.work), wait.call);
+  if (!wait.op->work_series->baseline()) return;
+  const Nanos typical_ns = wait.work.typical_ns.value_or(0);
+  const Nanos excess_ns = wait.call.to - wait.call.from - typical_ns;
+  wait.walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
 }
 
 // Every long run on a path gets this, so only a few of this host's ranks are looked at.
