@@ -193,8 +193,7 @@ void Agent::take_turn(LocalTime unseen_since) {
     names_.advance(ended_ || ended_early());
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
-    const bool some_work = !ended_ || (heard_of_work_ && now - *heard_of_work_ < kSecond);
-    if (config().self == NodeId{0} && fix_due && some_work) send_fix();
+    if (config().self == NodeId{0} && fix_due && ranks_work(now)) send_fix();
     for (const auto& [from, message] : std::exchange(early_, {})) {
       ByteReader in(message);
       receive(MessageType::adapter, {from, now, nullptr}, in);
@@ -389,6 +388,10 @@ void Agent::wait_for_work(NodeId from) {
   tell_neighbours(compose(mesh(), Topic::callbacks), from);
 }
 
+bool Agent::ranks_work(LocalTime now) const {
+  return !ended_ || (heard_of_work_ && now - *heard_of_work_ < kSecond);
+}
+
 void Agent::tell_neighbours(const ByteWriter& message, NodeId but) {
   const Tree& world = config().layout->world();
   std::vector<NodeId> neighbours = world.children(config().self);
@@ -530,7 +533,8 @@ void Agent::watch_contact() {
 void Agent::on_tick(LocalTime now) {
   if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
   watch_contact();
-  guard([&] { walker_.on_tick(); });
+  // Otherwise the run's own limit is near, and until then the answers may still come.
+  if (ranks_work(now)) guard([&] { walker_.on_tick(); });
   guard([&] {
     if (!has_read_ || !reviews_.is_due(now)) return;
     const LocalTime began = mesh().now();

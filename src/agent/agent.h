@@ -100,6 +100,7 @@ class Agent final : public Core, Walker::Listener {
   void on_early_ends(NodeId from, ByteReader& in);
   void spread_early_ends(NodeId from, bool has_news);
   void wait_for_work(NodeId from);
+  [[nodiscard]] bool ranks_work(LocalTime now) const;
   void hasten_walks(NodeId from);
   [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
   [[nodiscard]] bool walks_may_begin();

@@ -138,6 +138,13 @@ def processes_on(host):
     return [one for one in psutil.process_iter(["name"]) if network(one) == own]
 
 
+def kill_step(host, program):
+    """One that was started AS_A_STEP. Its agent does not get to see the rank's end."""
+    named = {one.info["name"]: one for one in processes_on(host)}
+    named["lastin-agent"].suspend()
+    named[program.name].parent().kill()
+
+
 def drop(host, rule):
     """The host silently drops the incoming packets that fit, until the result is called."""
     host.shell("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; "
