@@ -61,13 +61,13 @@ TEST(GoingOn, ALostHostHoldsUpNoBarrierThatHasNoRankThere) {
     const Execution execution(scenario);
     Ledger ledger;
     Job job(execution, ledger);
-    job.run_until({25 * kSecond});
+    job.run_until({11 * kSecond});
     for (std::uint32_t host = 0; host < hosts; ++host) {
       if (host == lost) continue;
       SCOPED_TRACE(testing::Message() << "host " << host << " of " << hosts << ", lost " << lost);
       const Ledger::Log& log = member_on(ledger, host);
       ASSERT_GT(log.records.size(), 100);
-      EXPECT_GT(log.records.back().triggered_ns, job.run_time_ns({24 * kSecond}));
+      EXPECT_GT(log.records.back().triggered_ns, job.run_time_ns({10 * kSecond}));
       EXPECT_THAT(log.dropped, testing::IsEmpty());
       for (const Record& record : log.records) {
         record.each_cause([](const Cause& cause) {

@@ -380,11 +380,22 @@ bool Walker::is_hopeless(const Walk& walk, const Group* asked) const {
 
 // Ticks stand still while this agent does, and so cannot have heard the others.
 void Walker::on_tick() {
-  for (++ticks_; !impatient_.empty() && impatient_.begin()->second.due_tick <= ticks_;) {
-    const Impatient one = std::move(impatient_.extract(impatient_.begin()).mapped());
-    ++unanswered_[one.asked];
-    do_without_answer(*one.wait);
-    advance(*one.wait);
+  ++ticks_;
+  std::vector<std::shared_ptr<Wait>> given_up;
+  for (auto next = impatient_.begin(); next != impatient_.end();) {
+    const auto& [wait, asked, due_tick] = next->second;
+    if (due_tick > ticks_ && unanswered_.empty()) break;
+    if (due_tick > ticks_ && !unanswered_.contains(asked)) {
+      ++next;
+      continue;
+    }
+    ++unanswered_[asked];
+    given_up.push_back(wait);
+    next = impatient_.erase(next);
+  }
+  for (const std::shared_ptr<Wait>& wait : given_up) {
+    do_without_answer(*wait);
+    advance(*wait);
   }
 }
 

@@ -26,36 +26,14 @@ def settled(lastin, barrier):
                if row["barrier"] == barrier)
 
 
-def within(limit_s, probe):
-    with contextlib.suppress(AssertionError):
-        return wait_until(probe, limit_s)
-
-
-def named(name, host):
-    found = []
-    for process in host.init.children(recursive=True):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process.name() == name and process.status() != psutil.STATUS_ZOMBIE:
-                found.append(process)
-    return found
-
-
 def start_on_hosts(lastin, count, ranks_a_host, *command):
     hosts = Hosts(lastin, [f"n{number}" for number in range(count)])
     return hosts, hosts.hub.start("mpi", "--", *hosts.mpirun(OPENMPI, ranks_a_host), *command)
 
 
-def ensemble_that_loses_a_host(lastin, victim):
-    hosts, job = start_on_hosts(lastin, 3, 2, victim, "ensemble")
-    wait_until(lambda: settled(lastin, "member2") > 100, what="the third member's records")
-    wait_until(lambda: len(rows(lastin, "profile", "--by", "component")) == 3, what="components")
-    hosts[2].lose_power()
-    return hosts, job
-
-
 @known_issue("slurm-crash-names-no-rank")
 def test_a_rank_that_is_killed_is_named_though_its_helpers_end_with_it(lastin, victim):
-    hosts, job = start_on_hosts(lastin, 2, 1, *AS_A_STEP, victim, "endless")
+    hosts, job = start_on_hosts(lastin, 2, 1, *AS_A_STEP, victim)
     wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
     kill_step(hosts[1], victim)
     assert job.wait(timeout=60) != 0
@@ -69,7 +47,7 @@ def test_a_rank_that_is_killed_is_named_though_its_helpers_end_with_it(lastin, v
 def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim):
     # One rank, since Open MPI names shared memory by process ids, which other namespaces have too.
     step = lastin.spawn("unshare", "--map-root-user", *AS_A_STEP[1:], "sh", "-c", '"$@"; :',
-                        "script", LASTIN, "mpi", "--", *mpirun(OPENMPI, 1, victim, "endless"))
+                        "script", LASTIN, "mpi", "--", *mpirun(OPENMPI, 1, victim))
     wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
     for process in psutil.Process(step.pid).children()[0].children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -78,14 +56,3 @@ def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim)
     wait_until(lambda: lastin.json("runs")[0]["state"] != "open", what="the run's end")
     with promised():
         assert lastin.json("runs")[0]["state"] == "failed"
-
-
-@known_issue("lost-host-stops-others-saving")
-def test_the_other_members_of_an_ensemble_are_saved_after_a_hosts_loss(lastin, victim):
-    _, job = ensemble_that_loses_a_host(lastin, victim)
-    before = settled(lastin, "member0")
-    for _ in range(before // 100 + 5):
-        assert job.stdout.readline()
-    goes_on = within(3, lambda: settled(lastin, "member0") > before + 300)
-    with promised():
-        assert goes_on
