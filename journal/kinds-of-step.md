@@ -12,10 +12,10 @@
 | Tell it by its place in a cycle | Taken. No delay can change a step's number. |
 
 **Design.** For cycles of two to six steps, the samples' medians at each place are split into long and short. They are two kinds if they differ by a third, at least half of the places are long, and six samples in seven lie on their own side.
-Known faults are taken off first, so a rank that is late in every second step makes no kind, and stays the cause. Rarer long steps are no kind either: what they add is their cause, as before.
+Long steps must be so without their known faults, so a rank that is late in every second step makes no kind, and stays the cause. Rarer long steps are no kind either: what they add is their cause, as before.
 
 **Result.** In 100 generated models with cycles of two and three, marked by any stride or not at all, just the steps with a delay are slow, and each names it.
 
-**Wrong guess.** A tenth was tried first. A solver that needed 9, 10 and 11 iterations in turn then had two kinds, and "11 are usual".
+**Wrong guesses.** Places were first told apart by their work less faults. A fault before a mark is in the next step's generation too, so a random model had three levels, and its short steps at one place were held against long ones. Now each place must be near one of two lengths. A tenth was tried first. A solver that needed 9, 10 and 11 iterations in turn then had two kinds, and "11 are usual".
 
 **Limits.** It takes 16 steps to find a cycle. Steps that are named by a halo have one kind.

@@ -1,11 +1,11 @@
 # small-common-losses-have-no-cause
 
-Fixed. Found by a model testing or reading 535f446, or a commit before it.
+Open. Found by a model testing or reading 535f446, or a commit before it.
 
 **How it showed.** In some steps all ranks need 0.4 ms more for each of ten ops. Those steps lose 4 ms, and have no cause. The same loss in one op has one.
 
 **Cause.** By a reading of `src/agent/walk/walker_work.cpp`, each run is judged before they are summed.
 
-**Fix.** A slow step sums the uncharged excess of its chain's steady ops, and charges it to all ranks if that is most of what it lost. A first version asked for a path through several ranks, but with such small waits a path stays on one.
+**Failed attempt.** The step summed the uncharged excess of its chain's steady ops, and charged it to all ranks. But among unequal tiles one rank's losses are uncharged too, and a model testing the change saw them put on all. Such a path stays on one rank either way, so only the walk, which asks the peers, can tell. It was undone.
 
-**Test.** `SmallLossesOfAllRanksInManyOpsAddUp` in `tests/agent/step_shapes_test.cpp`.
+**Test.** `test_many_small_losses_of_all_ranks_in_one_step_have_a_cause` in `tests/e2e/known/test_ops.py`, which is expected to fail.

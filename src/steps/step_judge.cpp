@@ -329,37 +329,6 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const UsualStep& usual
   }
 }
 
-// A walk passes over what all ranks lose in one run, if that is as little as a busy host's jitter.
-// But such runs can add up. If the op is steady, the walk would have charged a rank's own loss.
-void StepJudge::charge_small_losses(Grown& grown, Held& held, const UsualStep& usual) {
-  constexpr std::size_t kLeastRuns = 4;
-  const Nanos room_ns = std::min(grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes));
-  if (room_ns <= grown.least_ns()) return;
-  const std::vector<const Record*> paths = usual.paths_like(*held.leg);
-  if (paths.size() < kLeastUsualPaths) return;
-  std::vector<CauseSum> losses;
-  std::size_t runs = 0;
-  for (const Link& link : walked_links(*held.leg->chain())) {
-    const Nanos typical_ns = link.typical_ns.value_or(link.duration_ns);
-    if (link.unusual || !link.stalls.empty() || is_call(link) ||
-        link.duration_ns - typical_ns < std::max(typical_ns / 4, kLeastStepExcessNs))
-      continue;
-    if (2 * longest_runs_ns(paths, link.op)[3 * paths.size() / 4] > typical_ns + link.duration_ns)
-      continue;
-    ++runs;
-    add_cause(losses, {{.node = link.node,
-                        .peer = link.node,
-                        .op = link.op,
-                        .duration_ns = link.duration_ns,
-                        .typical_ns = typical_ns,
-                        .scope = CauseScope::all}});
-  }
-  const Nanos sum_ns = sum_of_excess_ns(losses);
-  if (runs < kLeastRuns || 2 * sum_ns < room_ns || 4 * sum_ns > 5 * room_ns) return;
-  grown.left_ns -= sum_ns;
-  for (CauseSum& loss : losses) add_cause(held.causes, std::move(loss));
-}
-
 // Of a loop between two of the barrier's collectives, such as a sub-cycle or a library's solver.
 void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& usual) {
   const Record& record = *held.leg->longest;
@@ -474,7 +443,6 @@ void StepJudge::add_new_causes(Grown& grown, const Facts& step) {
     if (grown.left_ns <= 0 || held->leg->chain() == nullptr) continue;
     charge_extra_turns(grown, *held, step.usual);
     charge_long_ops(grown, *held, step.usual);
-    charge_small_losses(grown, *held, step.usual);
   }
   if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;
   grown.usual.runs > 0 ? charge_extra_runs(grown, step) : charge_new_phase(grown, step);

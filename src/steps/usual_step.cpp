@@ -149,33 +149,43 @@ std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(const Samples& sampl
   return found;
 }
 
-// It goes by a step's place in the cycle, so that no delay makes a short step pass for a long one.
-std::vector<std::size_t> UsualStep::find_cycle() const {
-  if (samples_.size() < kLeastSamplesOfCycle) return {0};
-  for (std::size_t period = 2; period <= kLongestCycle; ++period) {
+// Each step's kind in a cycle of that length. Empty unless there are just two clear kinds. It goes
+// by a step's place, so that no delay makes a short step pass for a long one.
+std::vector<std::size_t> UsualStep::kinds_in_cycle(std::size_t period) const {
+  const auto medians_ns = [&](Nanos Sample::*time_ns) {
     std::vector<std::vector<Nanos>> by_turn(period);
-    for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.work_ns);
-    std::vector<Nanos> medians_ns;
+    for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.*time_ns);
+    std::vector<Nanos> found_ns;
     for (std::vector<Nanos>& times_ns : by_turn) {
       if (times_ns.size() >= kLeastSamplesOfTurn)
-        medians_ns.push_back(padded_median(times_ns, times_ns.size()));
+        found_ns.push_back(padded_median(times_ns, times_ns.size()));
     }
-    if (medians_ns.size() < period) continue;
-    const auto [short_ns, long_ns] = std::ranges::minmax(medians_ns);
-    if (long_ns - short_ns <= std::max(short_ns / 3, kLeastStepExcessNs)) continue;
-    const auto kind_by = [halfway_ns = (short_ns + long_ns) / 2](Nanos time_ns) -> std::size_t {
-      return time_ns > halfway_ns ? 1 : 0;
-    };
-    std::vector<std::size_t> cycle(period);
-    std::ranges::transform(medians_ns, cycle.begin(), kind_by);
-    const auto out_of_turn = std::ranges::count_if(samples_, [&](const Sample& sample) {
-      return kind_by(sample.work_ns) != cycle[sample.step % period];
-    });
-    if (2 * std::ranges::count(cycle, 1U) >= std::ssize(cycle) &&
-        7 * out_of_turn <= std::ssize(samples_))
-      return cycle;
+    return found_ns;
+  };
+  const std::vector<Nanos> lengths_ns = medians_ns(&Sample::duration_ns);
+  if (lengths_ns.size() < period) return {};
+  const Nanos short_ns = std::ranges::min(lengths_ns);
+  const Nanos gap_ns = std::ranges::max(lengths_ns) - short_ns;
+  const Nanos least_ns = std::max(short_ns / 3, kLeastStepExcessNs);
+  if (gap_ns <= least_ns) return {};
+  const auto is_long = [&](Nanos time_ns) { return 2 * (time_ns - short_ns) > gap_ns; };
+  const std::vector<Nanos> work_ns = medians_ns(&Sample::work_ns);
+  std::vector<std::size_t> cycle;
+  for (std::size_t turn = 0; turn < period; ++turn) {
+    const bool is_long_turn = is_long(lengths_ns[turn]);
+    const Nanos off_ns = lengths_ns[turn] - short_ns - (is_long_turn ? gap_ns : 0);
+    // Steps that are long by a rank's fault are no kind.
+    if (8 * std::abs(off_ns) > gap_ns || (is_long_turn && !is_long(work_ns[turn]))) return {};
+    cycle.push_back(is_long_turn ? 1 : 0);
   }
-  return {0};
+  const auto out_of_turn = std::ranges::count_if(samples_, [&](const Sample& sample) {
+    return cycle[sample.step % period] == 1 ? !is_long(sample.duration_ns)
+                                            : is_long(sample.work_ns);
+  });
+  if (2 * std::ranges::count(cycle, 1U) < std::ssize(cycle) ||
+      7 * out_of_turn > std::ssize(samples_))
+    return {};
+  return cycle;
 }
 
 UsualStep::Kind UsualStep::usual_of(const Samples& samples) {
@@ -194,7 +204,12 @@ UsualStep::Kind UsualStep::usual_of(const Samples& samples) {
 void UsualStep::refresh() {
   if (samples_.size() < kLeastStepSamples) return;
   ++version_;
-  cycle_ = find_cycle();
+  cycle_.clear();
+  for (std::size_t period = 2;
+       period <= kLongestCycle && samples_.size() >= kLeastSamplesOfCycle && cycle_.empty();
+       ++period)
+    cycle_ = kinds_in_cycle(period);
+  if (cycle_.empty()) cycle_ = {0};
   for (std::size_t kind = 0; kind <= std::ranges::max(cycle_); ++kind)
     kinds_.at(kind) = usual_of(samples_of(kind, kSamples));
   turn_to(step_);

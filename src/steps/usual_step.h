@@ -120,7 +120,7 @@ class UsualStep {
   }
   // The latest first.
   [[nodiscard]] Samples samples_of(std::size_t kind, std::size_t most) const;
-  [[nodiscard]] std::vector<std::size_t> find_cycle() const;
+  [[nodiscard]] std::vector<std::size_t> kinds_in_cycle(std::size_t period) const;
   static std::map<std::uint64_t, Part> medians(const Samples& samples, Parts Sample::*parts);
   static Kind usual_of(const Samples& samples);
   void refresh();

@@ -39,15 +39,15 @@ class StepShapes : public testing::TestWithParam<std::uint64_t> {
   void run(std::initializer_list<std::uint32_t> parts, std::uint32_t times = 1) {
     for (; times > 0; --times) scenario.order.insert(scenario.order.end(), parts);
   }
+  [[nodiscard]] std::uint32_t next_call() const {
+    return static_cast<std::uint32_t>(scenario.prologue.size() + scenario.order.size());
+  }
   // These three are for the work that is run next.
-  void more_work(Nanos work_ns) { scenario.common_ns[scenario.calls() - unbegun()] += work_ns; }
+  void more_work(Nanos work_ns) { scenario.common_ns[next_call()] += work_ns; }
   void delay(std::uint32_t rank, Nanos length_ns) {
-    scenario.delays.push_back(
-        {scenario.calls() - unbegun(), rank, DelayKind::extra_work, length_ns});
+    scenario.delays.push_back({next_call(), rank, DelayKind::extra_work, length_ns});
   }
-  void mark(std::uint64_t step) {
-    scenario.marks.emplace(scenario.calls() - unbegun(), Mark{step});
-  }
+  void mark(std::uint64_t step) { scenario.marks.emplace(next_call(), Mark{step}); }
 
   void record() {
     run_into(kept, scenario);
@@ -95,11 +95,6 @@ class StepShapes : public testing::TestWithParam<std::uint64_t> {
   std::vector<Record> steps;
 
  private:
-  // With no order yet, the scenario counts a turn of all its parts.
-  [[nodiscard]] std::uint32_t unbegun() const {
-    return static_cast<std::uint32_t>(scenario.order.empty() ? scenario.step.size() : 0);
-  }
-
   sim::Random random_{sim::Random(GetParam()).fork("shape")};
 };
 
@@ -208,22 +203,43 @@ TEST_P(StepShapes, FurtherTurnsOfALoopAreTheCauseWithAnyCollectivesOrNone) {
   }
 }
 
-TEST_P(StepShapes, SmallLossesOfAllRanksInManyOpsAddUp) {
-  scenario.ranks = 8;
-  const std::uint32_t ops = 8 + pick(8);
-  for (std::uint32_t i = 0; i < ops; ++i) part("tracer", 500 * kMicro, Verb::sendrecv);
+TEST_P(StepShapes, OneRanksSmallLossesAmongUnequalTilesAreNotThoseOfAll) {
+  scenario.ranks = 4;
+  scenario.ranks_per_host = 1U << pick(3);
+  const auto physics = part("physics", 10 * kMilli, Verb::sendrecv);
+  const auto tracer = part("tracer", 400 * kMicro, Verb::sendrecv);
   const auto check = part("check", 10 * kMicro, Verb::allreduce);
   for (std::uint32_t n = 1; n <= kSteps; ++n) {
-    for (std::uint32_t op = 0; op < ops; ++op) {
-      if (n == 100) more_work(400 * kMicro);
-      if (n == 110) delay(3, 400 * kMicro);
-      run({op});
+    run({physics});
+    for (int i = 0; i < 10; ++i) {
+      for (std::uint32_t rank = 1; rank < 4; ++rank)
+        scenario.uneven_ns[{next_call(), rank}] = Nanos{rank} * 200 * kMicro;
+      if (n == 100) delay(1, 1'000 * kMicro);
+      run({tracer});
     }
     run({check});
   }
   record_to_a_last_sum();
-  expect_charged(step(100), "tracer", ops * 400 * kMicro);
-  EXPECT_EQ(charged_ns(step(110), "tracer"), 0) << told(step(110));
+  EXPECT_LT(charged_ns(step(100), "tracer"), 2 * kMilli) << told(step(100));
+}
+
+TEST_P(StepShapes, UnevenWorkBeforeEveryThirdMarkMakesNoKindOfTheOtherSteps) {
+  scenario.ranks = 3;
+  scenario.ranks_per_host = 1 + pick(3);
+  const auto physics = part("physics", 10 * kMicro, Verb::sendrecv);
+  const auto check = part("check", (5 + pick(5)) * kMilli, Verb::allreduce);
+  const auto mixing = part("mixing", (5 + pick(5)) * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (n % 3 == 1 && n > 1) {
+      more_work(6 * kMilli);
+      delay(0, 13 * kMilli);
+    }
+    scenario.marks.emplace(next_call(), Mark{n, true});
+    run({physics, check, mixing});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 20; n < kSteps; ++n)
+    EXPECT_EQ(is_slow(step(n)), n % 3 == 0) << told(step(n));
 }
 
 TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {
