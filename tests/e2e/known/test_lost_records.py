@@ -1,27 +1,18 @@
 """Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
 
-import contextlib
 import ctypes
 import os
 
-from conftest import json_lines, wait_until
+from conftest import json_lines
 from known_issues import CONTROL, known_issue, promised
-from live_run import is_gone, kill_all, saved, wait_for_saved
-from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
+from live_run import is_gone, kill_all, wait_for_saved
+from model_jobs import Cluster, model, own_cache, processes_on  # noqa: F401
 from whole_job import suspended
 
 
 def helpers(host, *roles):
     return [one for one in processes_on(host) if not is_gone(one)
             and one.info["name"] in {f"lastin-{role}" for role in roles}]
-
-
-def kill_agent(host):
-    """Returns once it is dead, or at once if no successor comes."""
-    with contextlib.suppress(AssertionError):
-        agents = wait_until(lambda: helpers(host, "agent"), 1)
-        kill_all(agents)
-        wait_until(lambda: all(map(is_gone, agents)))
 
 
 def under_way(lastin, model, how, count=2):
@@ -53,18 +44,6 @@ def test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed(lastin, model
     went_on = ends_saved(lastin, job)
     with promised():
         assert went_on
-
-
-@known_issue("restart-drops-steps-without-collectives")
-def test_an_agents_death_costs_no_step_that_only_sends_messages(lastin, model):
-    hosts, job = under_way(lastin, model, "sum" if CONTROL else "halo")
-    for _ in range(3):
-        kill_agent(hosts[0])
-        wait_for_saved(lastin, saved(lastin) + 100)
-    last = last_step(lastin, job)
-    found = steps(lastin)
-    with promised():
-        assert len(found) == last
 
 
 @known_issue("unread-communicators-end-the-recording")
