@@ -96,6 +96,18 @@ Blamed without_slivers(Blamed parts, Nanos least_ns) {
   return parts;
 }
 
+// For a node that stood still for longer than the whole run did.
+std::vector<Cause> divide_stall(Cause own, const PausedTime& pause) {
+  if (own.kind != CauseKind::relay || !own.charged_to_node() || pause.of_node_ns == 0 ||
+      pause.of_job_ns == 0 || own.excess_ns() <= pause.of_job_ns) {
+    return {own};
+  }
+  Cause common = own;
+  common.scope = CauseScope::all;
+  common.duration_ns = own.typical_ns += pause.of_job_ns;
+  return {own, common};
+}
+
 // Where on the path the link before it ended.
 Nanos before_ns(const Link& link, Nanos end_ns) {
   return std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, kLongestAskedNs);
@@ -573,7 +585,7 @@ void PeerCheck::judge_brief_runs(const Cause& cause, const Record& record,
 
 std::vector<Cause> PeerCheck::divide(Cause cause, const PausedTime& pause, const Record& record,
                                      CommonExcess& common) const {
-  if (cause.kind != CauseKind::op || !cause.link) return {cause};
+  if (cause.kind != CauseKind::op || !cause.link) return divide_stall(cause, pause);
   const std::vector<Link>& links = record.chains.front().links;
   const Blamed worst = split_run(links[*cause.link], cause.runs, pause);
   std::vector<JudgedRun> judged;

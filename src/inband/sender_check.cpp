@@ -163,16 +163,32 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       ask_node(cause.peer, Role::brief_reader, time, record, index);
     witnesses_[index].stopped_ns = stopped_ns;
     const bool on_path = cause.link && record.chains.front().links[*cause.link].node == cause.node;
-    if (cause.kind != CauseKind::message && on_path && cause.excess_ns() > kUnseenPauseNs && known)
-      ask_node(cause.node, Role::runner, time, record, index);
+    const bool may_be_alone = cause.kind != CauseKind::message &&
+                              cause.excess_ns() > kUnseenPauseNs && known &&
+                              (on_path || (cause.kind == CauseKind::relay && root_stood_still));
+    if (may_be_alone) ask_node(cause.node, Role::runner, time, record, index);
     if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
     const std::size_t count = std::min(nodes.size(), kWitnesses);
-    witnesses_[index].awaited = count;
+    witnesses_[index].awaited = count + (may_be_alone ? 1 : 0);
     for (std::size_t i = 1; i <= count; ++i) {
       ask_node(nodes[i * nodes.size() / count - 1], Role::witness, time, record, index);
     }
   }
+}
+
+bool SenderCheck::Witnesses::runner_was_alone() const {
+  return runner_stopped_ns > stopped_ns + kUnseenPauseNs;
+}
+
+void SenderCheck::conclude(Witnesses& told, Cause& cause, Record& record) const {
+  const Nanos unseen_ns = told.stopped_ns > 0 ? pauses_.period_ns() : 0;
+  told.job_paused_ns =
+      told.stopped_ns + std::max(std::min(told.stopped_ns, kUnseenPauseNs), unseen_ns);
+  // Otherwise it is divided.
+  const bool is_whole = !told.runner_was_alone() || cause.excess_ns() <= told.job_paused_ns;
+  if (cause.kind != CauseKind::op && is_whole && stood_still(told.stopped_ns + unseen_ns, cause))
+    charge_to_all(cause, record);
 }
 
 void SenderCheck::on_answer(Record& record, ByteReader& in) {
@@ -190,15 +206,14 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   if (--unanswered == 0 && brief) rest(now);
 
   Cause& cause = cause_at(record, index);
-  if (role == Role::runner) return void(witnesses_.at(index).runner_stopped_ns = stopped_ns);
-  if (role == Role::witness) {
-    auto& [awaited, least_ns, job_paused_ns, runner_stopped_ns] = witnesses_.at(index);
-    least_ns = std::min(least_ns, stopped_ns);
-    if (--awaited > 0) return;
-    const Nanos unseen_ns = least_ns > 0 ? pauses_.period_ns() : 0;
-    job_paused_ns = least_ns + std::max(std::min(least_ns, kUnseenPauseNs), unseen_ns);
-    if (cause.kind != CauseKind::op && stood_still(least_ns + unseen_ns, cause))
-      charge_to_all(cause, record);
+  if (role == Role::runner || role == Role::witness) {
+    Witnesses& told = witnesses_.at(index);
+    if (role == Role::runner) {
+      told.runner_stopped_ns = stopped_ns;
+    } else {
+      told.stopped_ns = std::min(told.stopped_ns, stopped_ns);
+    }
+    if (told.awaited > 0 && --told.awaited == 0) conclude(told, cause, record);
     return;
   }
   // A pause that only held the question up could pass for a brief delay's.
@@ -218,9 +233,8 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
 std::vector<PausedTime> SenderCheck::paused_times() const {
   std::vector<PausedTime> all;
   for (const Witnesses& told : witnesses_) {
-    const bool alone = told.runner_stopped_ns > told.stopped_ns + kUnseenPauseNs;
     const Nanos beyond_ns = told.runner_stopped_ns + kUnseenPauseNs - told.job_paused_ns;
-    all.push_back({told.job_paused_ns, alone ? beyond_ns : 0});
+    all.push_back({told.job_paused_ns, told.runner_was_alone() ? beyond_ns : 0});
   }
   return all;
 }

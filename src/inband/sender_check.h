@@ -57,6 +57,17 @@ class SenderCheck {
  private:
   enum class Role : std::uint8_t { sender, brief_sender, brief_reader, runner, witness };
 
+  // Those that have yet to answer, and the least that the others stood still for.
+  struct Witnesses {
+    std::size_t awaited = 0;
+    Nanos stopped_ns = 0;
+    Nanos job_paused_ns = 0;
+    Nanos runner_stopped_ns = 0;  // The cause's own node.
+
+    [[nodiscard]] bool runner_was_alone() const;
+  };
+
+  void conclude(Witnesses& told, Cause& cause, Record& record) const;
   static bool is_brief(Role role) {
     return role == Role::brief_sender || role == Role::brief_reader;
   }
@@ -67,13 +78,6 @@ class SenderCheck {
   const Layout& layout_;
   const PauseDetector& pauses_;
   Post& post_;
-  // Those that have yet to answer, and the least that the others stood still for.
-  struct Witnesses {
-    std::size_t awaited = 0;
-    Nanos stopped_ns = 0;
-    Nanos job_paused_ns = 0;
-    Nanos runner_stopped_ns = 0;  // The cause's own node.
-  };
   std::vector<Witnesses> witnesses_;  // One for each cause.
   std::size_t unanswered_ = 0;
   std::size_t brief_unanswered_ = 0;

@@ -130,6 +130,25 @@ TEST_P(Waits, OfTheWholeRunFor300MsAreNoNodes) {
     EXPECT_LT(on_nodes_ns(record), 20 * kMilli) << describe(record);
 }
 
+// The node has arrived. The others stop later, and all go on together.
+TEST_P(Waits, OfAStoppedNodeAreItsOwnOnlyUntilAllHaveStopped) {
+  for (const double alone_us : {1e6, 3e6}) {
+    Json workload = lockstep(8, 240);
+    const std::uint32_t first = pick(0, 6);
+    workload["delays"] = {delay("work", 7, kSettled, 500)};
+    const double at_us = trigger_us(workload, kSettled) - 200;
+    for (std::uint32_t node = 0; node < 8; ++node) {
+      const double later_us = node == first ? 0 : alone_us;
+      add_fault(workload, "pause", node, at_us + later_us, 4e6 - later_us);
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    const Record& record = slowest_of(trial.records());
+    EXPECT_NEAR(on_node_ns(record, first), alone_us * kMicro, 350 * kMilli) << describe(record);
+    EXPECT_NEAR(charged_ns(record, [](const Cause&) { return true; }), 4 * kSecond, 10 * kMilli);
+  }
+}
+
 TEST_P(Waits, BehindOccasionalOpsInARowAreTheirs) {
   Json workload = lockstep(4, 210);
   workload["groups"]["writer"] = {pick(0, 3), pick(0, 3)};
