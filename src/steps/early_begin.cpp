@@ -1,6 +1,7 @@
 #include "steps/early_begin.h"
 
 #include <algorithm>
+#include <charconv>
 #include <numeric>
 #include <utility>
 
@@ -10,6 +11,19 @@ namespace {
 // Together they are fewer than the steps that any block learns from.
 constexpr int kTurnsOfUsualCall = 2;
 constexpr std::size_t kTurnsOfUsualWork = 5;
+
+// Whether two call paths part in one function, and the first at an earlier line of it.
+bool is_written_before(std::string_view one, std::string_view other) {
+  const auto shared = static_cast<std::size_t>(std::ranges::mismatch(one, other).in1 - one.begin());
+  const std::size_t colon = one.substr(0, shared).find_last_not_of("0123456789");
+  if (colon == std::string_view::npos || one[colon] != ':') return false;
+  const auto line_in = [&](std::string_view path) {
+    std::uint64_t line = 0;
+    std::from_chars(path.data() + colon + 1, path.data() + path.size(), line);
+    return line;
+  };
+  return line_in(one) > 0 && line_in(one) < line_in(other);
+}
 
 }  // namespace
 
@@ -57,11 +71,13 @@ void EarlyBegin::look_ahead(const StepBuilder::Asked& from, LoopCut cut) {
   const std::optional<Nanos> usual_ns = least_work_ns();
   if (!usual_ns || *usual_ns < kLeastStepExcessNs) return;
   std::vector<Nanos> lengths_ns{from.end_ns - from.start_ns};
+  std::vector<Label> calls{from.call};
   std::optional<Generation> step;
   bool goes_on = true;
   Nanos last_ns = from.end_ns;
   const auto take = [&](const Label& call, Nanos end_ns, Generation /*at*/, const Record* walked) {
     lengths_ns.push_back(end_ns - std::exchange(last_ns, end_ns));
+    calls.push_back(call);
     step = cut.take(calls_.role_of(call.name()), end_ns, walked);
     const auto site = site_of_.find(call.hash());
     goes_on = !step && (site == site_of_.end() || is_seldom(made_[site->second]));
@@ -77,15 +93,16 @@ void EarlyBegin::look_ahead(const StepBuilder::Asked& from, LoopCut cut) {
               {read, [](const auto&... /*dropped*/) { return false; }});
   }
   const Nanos lacking_ns = *usual_ns - lengths_ns.back();
-  lengths_ns.pop_back();
-  if (!step || 2 * lacking_ns < *usual_ns ||
-      4 * std::reduce(lengths_ns.begin(), lengths_ns.end()) < 3 * lacking_ns) {
+  if (!step || 2 * lacking_ns < *usual_ns) return;
+  const auto skipped =
+      std::ranges::find_if(
+          calls,
+          [&](const Label& call) { return is_written_before(call.name(), calls.back().name()); }) -
+      calls.begin();
+  if (skipped == std::ssize(calls) ||
+      4 * std::reduce(lengths_ns.begin() + skipped, lengths_ns.end() - 1) < 3 * lacking_ns) {
     return;
   }
-  // Those that are too short for that work end the step before.
-  const auto first =
-      std::ranges::find_if(lengths_ns, [&](Nanos ns) { return 2 * ns > lacking_ns; });
-  const auto skipped = first == lengths_ns.end() ? 0 : first - lengths_ns.begin();
   found_ = {from.generation + static_cast<std::uint64_t>(skipped), *step};
 }
 

@@ -2,6 +2,9 @@
 // call. But a collective that only some steps make, as for output, may come between the two. The
 // generation at the loop's call then lacks its usual work, and the step has begun earlier.
 //
+// Output at the end of a step whose work goes on after the loop's call has the same times. So the
+// calls' lines must show that the seldom one comes first.
+//
 // Only the last few steps decide this, so that every block of steps finds the same.
 #pragma once
 

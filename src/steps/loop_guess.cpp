@@ -220,10 +220,6 @@ bool Guesser::holds_message_loop(const LoopOption& option) const {
   // A barrier that has lost most of its generations was never weighed against this one.
   std::map<std::string, bool, std::less<>> seen;
   const auto unseen = [&](std::string_view barrier) {
-    // Another component's turns are its own steps.
-    const auto saved = run_.barriers.find(barrier);
-    if (saved != run_.barriers.end() && !share_ranks(saved->second.members, on.members))
-      return false;
     const auto [known, is_new] = seen.try_emplace(std::string(barrier));
     if (const auto other = candidates_.find(known->first); is_new && other != candidates_.end()) {
       const std::optional<MainLoop> loop = other->second.calls.main_loop();

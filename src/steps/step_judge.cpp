@@ -348,7 +348,12 @@ void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& us
   if (extra_ns <= grown.least_ns()) return;
   grown.left_ns -= extra_ns;
   const NodeId node = record.chains.front().links[loop->link].node;
-  const bool alone = node == record.ready_last && 2 * record.margin_ns.value_or(0) > extra_ns;
+  // A rank may be last in every step, for another op.
+  Nanos usual_margin_ns = 0;
+  for (const Record* path : std::span(paths).first(3 * paths.size() / 4))
+    usual_margin_ns = std::max(usual_margin_ns, path->margin_ns.value_or(0));
+  const bool alone =
+      node == record.ready_last && 2 * (record.margin_ns.value_or(0) - usual_margin_ns) > extra_ns;
   add_shared(held.causes, loop->ops,
              {.node = node,
               .peer = node,

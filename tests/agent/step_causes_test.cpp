@@ -88,6 +88,38 @@ TEST_F(StepsTest, AStepThatIsQuickAfterPausedOnesTakesNoOutputFromThem) {
   EXPECT_GT(step(50).duration_ns, 40 * kMilli);
 }
 
+// With how many calls, whether it comes before the step's sum, and the work between the two.
+class OutputBesideTheSum : public StepsTest,
+                           public testing::WithParamInterface<std::tuple<int, bool, Nanos>> {};
+
+TEST_P(OutputBesideTheSum, IsInItsOwnStep) {
+  const auto [calls, comes_first, between_ns] = GetParam();
+  const auto output = [&, count = calls](std::string_view path, Nanos work_ns) {
+    for (int i = 0; i < count; ++i) call(path, (i == 0 ? work_ns : 0) + 60 * kMilli / count);
+  };
+  // Over several blocks of steps.
+  for (int n = 1; n <= 1'100; ++n) {
+    const bool writes = n % 25 == 0;
+    if (writes && comes_first)
+      output("main:7 > output:4 > MPI_Allgather", 10 * kMilli - between_ns);
+    const bool has_output_before = comes_first ? writes : n % 25 == 1 && n > 1;
+    call(kCfl, !has_output_before ? 10 * kMilli
+               : comes_first      ? between_ns
+                                  : 10 * kMilli - 2 * between_ns);
+    if (writes && !comes_first) output("main:12 > output:4 > MPI_Allgather", 2 * between_ns);
+  }
+  ASSERT_EQ(end(), 1'100U);
+  for (const bool named : {false, true}) {
+    if (named) kept = store.steps(chosen_rules(*store.saved(), {"cfl"}).at(0));
+    for (std::size_t n = 2; n <= 1'100; ++n)
+      EXPECT_EQ(step(n).duration_ns > 12 * kMilli, n % 25 == 0) << n;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, OutputBesideTheSum,
+                         testing::Combine(testing::Values(1, 3), testing::Bool(),
+                                          testing::Values(10 * kMicro, 4 * kMilli)));
+
 class DelaysAroundAMark : public StepsTest {
  protected:
   // All ranks end step 80 with means, and rank 1 then reads the forcing, in one run of one op.

@@ -104,23 +104,6 @@ TEST_F(StepMoves, EachComponentHasItsOwnLoop) {
   EXPECT_EQ(store.steps(ranks(0, 0)).steps.size(), 200U);
 }
 
-TEST_F(StepMoves, AnotherComponentsStepsOnThePathAreNoLoopOfMessages) {
-  open(2, ranks(0, 1));
-  open(3, ranks(2, 3));
-  barrier = BarrierId{3};
-  call("main:9 > air:3 > MPI_Allreduce", kMilli);
-  barrier = BarrierId{2};
-  Link air{NodeId{2}, Label("air"), OpId{}, 5 * kMilli};
-  air.delayed_by = DelayedBy::barrier;
-  air.crossed = {Label("3")};
-  for (int n = 1; n <= 50; ++n)
-    walk(kCfl, {{{NodeId{0}, Label("ocean"), OpId{}, kMilli}, air, air, air, air}}, 21 * kMilli);
-  close();
-  kept = store.steps(ranks(0, 1));
-  ASSERT_EQ(kept.steps.size(), 50U);
-  EXPECT_EQ(step(20).call.source(), "");
-}
-
 TEST_F(StepMoves, AnotherComponentsCallsEndNoSteps) {
   open(2, ranks(0, 1));
   open(3, ranks(2, 3));

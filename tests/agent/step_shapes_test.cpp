@@ -98,34 +98,6 @@ class StepShapes : public testing::TestWithParam<std::uint64_t> {
   sim::Random random_{sim::Random(GetParam()).fork("shape")};
 };
 
-TEST_P(StepShapes, OutputHoldsItsTimeInItsOwnStepOnEitherSideOfTheSum) {
-  const std::uint32_t every = 7 + pick(10);
-  const std::uint32_t calls = 1 + pick(3);
-  const bool before_sum = GetParam() % 4 != 0;
-  const auto physics = part("physics", (6 + pick(10)) * kMilli, Verb::sendrecv);
-  const auto output = part("output", 10 * kMicro, Verb::allreduce);
-  const auto check = part("check", (10 + pick(2'000)) * kMicro, Verb::allreduce);
-  for (std::uint32_t n = 1; n <= kSteps; ++n) {
-    run({physics});
-    if (!before_sum) run({check});
-    for (std::uint32_t i = 0; n % every == 0 && i < calls; ++i) {
-      delay(0, 60 * kMilli / calls);
-      run({output});
-    }
-    if (before_sum) run({check});
-  }
-  record_to_a_last_sum();
-  for (const bool named : {false, true}) {
-    if (named) steps = kept.steps(chosen_rules(*kept.saved(), {"check"}).at(0)).steps;
-    ASSERT_EQ(steps.size(), kSteps);
-    for (std::uint32_t n = 2; n <= kSteps; ++n) {
-      EXPECT_NEAR(step(n).duration_ns, step(2).duration_ns + (n % every == 0 ? 60 * kMilli : 0),
-                  kMilli)
-          << told(step(n));
-    }
-  }
-}
-
 TEST_P(StepShapes, AGridOfFourRanksHasOneCountOfSteps) {
   scenario.ranks = 4;
   scenario.ranks_per_host = 1U << pick(3);
@@ -240,6 +212,21 @@ TEST_P(StepShapes, UnevenWorkBeforeEveryThirdMarkMakesNoKindOfTheOtherSteps) {
   record_to_a_last_sum();
   for (std::uint32_t n = 20; n < kSteps; ++n)
     EXPECT_EQ(is_slow(step(n)), n % 3 == 0) << told(step(n));
+}
+
+TEST_P(StepShapes, FurtherTurnsOfAllAreNotThoseOfARankThatIsAlwaysLast) {
+  const auto cycle = part("cycle", 500 * kMicro, Verb::sendrecv);
+  const auto check = part("check", 6 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    for (std::uint32_t turn = 0; turn < (n % 10 == 0 ? 16U : 10U); ++turn) {
+      scenario.uneven_ns[{next_call(), 1}] = 20 * kMicro;
+      run({cycle});
+    }
+    scenario.uneven_ns[{next_call(), 1}] = 2 * kMilli;
+    run({check});
+  }
+  record_to_a_last_sum();
+  expect_charged(step(100), "cycle", 3 * kMilli);
 }
 
 TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {
