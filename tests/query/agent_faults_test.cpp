@@ -58,7 +58,9 @@ Scenario busy_halos(std::uint32_t steps) {
 }
 
 TEST(AfterARestart, ACallKeepsTheNameThatTellsItFromTheSetUps) {
-  const Scenario scenario{.prologue = {{.work_ns = kMilli, .function = "set_up", .layered = true}},
+  const Scenario scenario{.prologue = {{.work_ns = kMicro, .function = "set_up", .layered = true},
+                                       {Verb::bcast, kMicro},
+                                       {Verb::bcast, kSecond}},
                           .step = {{.work_ns = 10 * kMilli, .function = "cfl", .layered = true}},
                           .steps = 6'000};
   const FaultedJob job(scenario, {{NodeId{0}, {55 * kSecond}}});
