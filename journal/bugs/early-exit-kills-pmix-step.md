@@ -14,3 +14,5 @@ With several ranks on that node, Slurm kills the job alone too. `proctrack/cgrou
 **Cost.** What that agent says later is not shown, such as the name of a file for `lastin recover`. Under `proctrack/cgroup` it has been killed by then anyway. Other launchers keep the relay, since they end a crashed job within a second, and those words then matter.
 
 **Test.** `test_a_nodes_output_closes_once_its_ranks_have_left_a_step_that_goes_on` in `tests/e2e/test_batch_ends.py`. A pipe's reader stands in for the daemon.
+
+**A regression.** A model that tested the fix found that an agent's word of its own ranks' work ended the relay in any crash, so that nothing named a file for `recover`. Only word that comes 0.1 s after the host's last rank has gone counts now.

@@ -15,3 +15,5 @@ The launcher leaves its note only after `srun` has ended (`src/job/launch/job.cp
 The same holds for a rank that handles SIGTERM and works on until SIGKILL.
 
 **Test.** `test_a_job_that_ends_with_its_script_at_sigterm_reads_failed` in `tests/e2e/known/test_agent_faults.py`. A process namespace stands in for the cgroup. It checks only the run's state.
+
+**A regression.** A model that tested the fix found that a sanitizer's `sigaction` showed the program lastin's handler, so that it set none of its own and died. Such a process gets no handler, and so can still lose its last records.

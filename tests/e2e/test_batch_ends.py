@@ -9,6 +9,7 @@ from conftest import wait_until
 from edge_jobs import wait_for_saved
 from model_jobs import AS_A_STEP, Cluster, kill_step, model  # noqa: F401
 from mpi_programs import mpirun, sanitizer_options  # noqa: F401
+from standing import Collectors
 from test_mpi_harmless import build_plain
 
 IN_SLURM = ["env", "SLURM_STEP_ID=0"]
@@ -42,13 +43,31 @@ def test_no_rank_is_said_to_be_first_beside_one_that_was_killed_with_its_agent(l
     assert "rank 0" not in reason or "no word came of rank 1; of the ranks heard from" in reason
 
 
-def test_a_rank_in_a_slurm_step_sees_and_dies_of_signals_as_it_does_alone(lastin, program):
+def check_signals_as_alone(lastin, program):
     (lastin.folder / "go").touch()
     job = mpirun(OPENMPI, 1, *IN_SLURM, program, "actions")
     alone = lastin.spawn(*job)
     expected = alone.communicate(timeout=60)[0]
     assert alone.returncode == 128 + signal.SIGTERM and "child f" in expected
     assert lastin.run("mpi", "--", *job, status=alone.returncode).stdout == expected
+
+
+def test_a_rank_in_a_slurm_step_sees_and_dies_of_signals_as_it_does_alone(lastin, program):
+    check_signals_as_alone(lastin, program)
+
+
+def test_so_does_a_rank_with_a_sanitizer_of_its_own(lastin):
+    check_signals_as_alone(
+        lastin, build_plain(lastin.folder / "program", "fatal_signals.c", "-fsanitize=address"))
+
+
+def test_a_crash_in_a_slurm_step_names_the_file_that_it_leaves(lastin, program):
+    (lastin.folder / "go").touch()
+    away = Collectors(lastin).flags
+    done = lastin.run("mpi", *away, "--", *mpirun(OPENMPI, 2, *IN_SLURM, program, "crash"),
+                      status=None)
+    [left] = lastin.folder.glob("*.undelivered")
+    assert left.name in done.stderr
 
 
 def test_a_nodes_output_closes_once_its_ranks_have_left_a_step_that_goes_on(lastin, model):

@@ -132,6 +132,7 @@ def test_sruns_list_of_variables_gains_the_preload(lastin, variable, words, expo
     ("NONE", "", "{}"), ("ALL", "--export=HOME", "{}"),
     ("ALL", "--export=LD_PRELOAD=librt.so.1", "{}:librt.so.1"),
     ("ALL", "--export=ALL,LD_PRELOAD=librt.so.1", "libm.so.6:{}"),
+    ("ALL", "--export=LD_PRELOAD=librt.so.1 --export=HOME ocean :", "libm.so.6:{}:librt.so.1"),
     ("ALL", "--export=HOME,LD_PRELOAD", "libm.so.6:{}"), ("NONE", "--export=ALL", "libm.so.6:{}")])
 def test_sruns_tasks_get_a_sites_preload_only_if_they_would_alone(
         lastin, variable, words, preloads):

@@ -61,6 +61,8 @@ void tell_finalized_ranks_to_wait(const std::vector<AttachedRank>& ranks) {
   }
 }
 
+constexpr Nanos kEndingTogetherNs = 100 * kMilli;
+
 void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks,
            StopSampler& stops, ReachCheck& reach, FirstEndsFile& first_ends, const Keeper& keeper) {
   enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer };
@@ -85,6 +87,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   bool timer_wakes = false;
   bool hurried = false;
   std::size_t gone = 0;
+  LocalTime all_gone = LocalTime::never();
   std::optional<LocalTime> heard_of_work;
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
@@ -96,7 +99,11 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     if (std::exchange(heard_of_work, agent.heard_of_work()) != heard_of_work)
       tell_finalized_ranks_to_wait(ranks);
     // Slurm's PMIx ends the job if a node whose tasks have left still has their output open.
-    if (heard_of_work && gone == ranks.size() && !variable("SLURM_STEP_ID").empty()) end_relay();
+    // Earlier word may be of ranks that end along with these, and then there may be more to say.
+    if (heard_of_work && *heard_of_work - kEndingTogetherNs > all_gone &&
+        !variable("SLURM_STEP_ID").empty()) {
+      end_relay();
+    }
     if (timer_wakes == agent.needs_only_turns()) {
       timer_wakes = !timer_wakes;
       timer_wakes ? watch(host.timer_descriptor(), kCoreTimer) : ignore(host.timer_descriptor());
@@ -127,6 +134,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     host.expire_if_due(agent);
     stops.find_alarms();
     for (const NodeId rank : ends.take_gone()) agent.on_gone(rank), ++gone;
+    if (gone == ranks.size()) all_gone = std::min(all_gone, host.now());
     agent.take_turn(ends.unseen_since());
     reach.poll(agent);
   }

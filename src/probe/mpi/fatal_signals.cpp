@@ -11,6 +11,8 @@
 #include <csignal>
 
 #include "probe/mpi/late_exit.h"
+#include "probe/mpi/preload/loaded_object.h"
+#include "timeline/libraries.h"
 
 // The C library's sigaction(), past the probe's own stand-in and the sanitizers'.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -65,6 +67,12 @@ bool replace_action(int signal, auto fits, const struct sigaction& wanted,
   return replaced;
 }
 
+// A wrapper, such as a sanitizer's, calls the C library past the stand-in and would show the cover.
+bool is_wrapped(const char* name) {
+  const auto first = LoadedObject::find([&](const LoadedObject& one) { return one.defines(name); });
+  return first && !timeline::file_starts_with(first->path(), {"libc.", "libc-", "libpthread"});
+}
+
 bool is_watched(int signal) {
   return waiting_process != 0 && std::ranges::count(kFatalSignals, signal) > 0;
 }
@@ -73,7 +81,7 @@ bool is_watched(int signal) {
 
 void wait_at_fatal_signals(void (*wait)(int signal)) {
   // A container's first process ignores them by default.
-  if (getpid() == 1) return;
+  if (getpid() == 1 || is_wrapped("sigaction") || is_wrapped("signal")) return;
   last_wait = wait;
   waiting_process = getpid();
   std::ranges::for_each(kFatalSignals, cover_default_action);

@@ -15,6 +15,9 @@ namespace {
 
 constexpr const char* kPreloadVariable = "LD_PRELOAD";
 
+// Then srun has a list for each program, and one environment for all.
+constinit bool has_several_programs = false;  // NOLINT(*-avoid-non-const-global-variables)
+
 // What `list` sets the variable to, without quotes.
 std::string_view exported_value(const char* list, std::string_view name) {
   for (const char* item = list; *item != 0; item += std::strcspn(item, ",")) {
@@ -51,6 +54,7 @@ bool has_item(const char* list, const char* word, auto compare) {
 // The tasks get this library, and the preloads that they would have got alone: srun's own if the
 // list lets those through, and else the ones that it gives. A later list replaces an earlier one.
 void choose_preloads(const char* list) {
+  if (has_several_programs) return keep_exported_value(list, kPreloadVariable);
   static const char* const own = std::getenv(kPreloadVariable);
   if (own == nullptr) return;
   setenv(kPreloadVariable, own, 1);
@@ -115,8 +119,9 @@ int next_srun_option(int count, char* const* words, const char* letters, const o
   return result;
 }
 
-[[gnu::constructor]] void amend_srun_exports() {
+[[gnu::constructor]] void amend_srun_exports(int count, char** words) {
   if (!std::string_view(program_invocation_short_name).starts_with("srun")) return;
+  for (int i = 1; i < count; ++i) has_several_programs |= std::strcmp(words[i], ":") == 0;
   for (const char* variable : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
     if (char* const list = std::getenv(variable)) setenv(variable, with_own_exports(list), 1);
   }
