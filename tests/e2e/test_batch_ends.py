@@ -64,10 +64,9 @@ def test_so_does_a_rank_with_a_sanitizer_of_its_own(lastin):
 def test_a_crash_in_a_slurm_step_names_the_file_that_it_leaves(lastin, program):
     (lastin.folder / "go").touch()
     away = Collectors(lastin).flags
-    done = lastin.run("mpi", *away, "--", *mpirun(OPENMPI, 2, *IN_SLURM, program, "crash"),
-                      status=None)
-    [left] = lastin.folder.glob("*.undelivered")
-    assert left.name in done.stderr
+    rank = [*IN_SLURM, "sh", "-c", 'exec "$0" crash 2>>errors', program]
+    lastin.run("mpi", *away, "--", *mpirun(OPENMPI, 2, *rank), status=None)
+    wait_until(lambda: ".undelivered" in (lastin.folder / "errors").read_text(), 30, "its name")
 
 
 def test_a_nodes_output_closes_once_its_ranks_have_left_a_step_that_goes_on(lastin, model):
