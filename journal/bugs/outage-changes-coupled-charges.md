@@ -13,7 +13,7 @@ Open. Found by the generated jobs of `tests/less_evidence`.
 
 **Tried for the third.** Until a component's place has a baseline, its second shortest run stood for the usual time, so that the walk went back.
 That alone charged a model of one rank 33 ms too much, since `end_work` takes a slow generation for a sign that an op without peers seldom runs. The median missed delays where most couplings had one.
-With a flag in `Walk::Origin` that keeps `end_work` from that, the readers' tests passed, and all four `causes` seeds of the test below held. Of 31 new coupled jobs none broke, against 14 before. It is not in the code yet.
+With a flag in `Walk::Origin` that keeps `end_work` from that, the readers' tests passed, and all four `causes` seeds of the test below held. Of 31 new coupled jobs none broke, against 13 without this and the second fix. It is not in the code yet.
 A delay in a place's first two runs would still be missed.
 
 **Test.** `test_a_fault_changes_no_charge_in_a_coupled_job` in `tests/e2e/known/test_final.py`, which is expected to fail.
