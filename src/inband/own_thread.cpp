@@ -26,6 +26,10 @@ std::uint64_t thread_serial() {
 
 bool wakes_a_thread(const Kind& op) { return 4 * op.followed_runs > op.ended_runs(); }
 
+bool is_awaited_by(std::uint64_t serial, const Kind& op) {
+  return op.waiter == serial && op.ended_runs() <= op.awaited_until_run;
+}
+
 bool is_wait(std::uint64_t subject) { return subject == kWaitCall || subject == kMessageWaitCall; }
 
 bool is_about_a_message(std::uint64_t subject) {
@@ -178,7 +182,21 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
 }
 
 void OwnThread::waited_for(const Origin& event) {
-  if (Kind* const op = tracer_.kind_ended_by(event)) op->waiter = thread_serial();
+  Kind* const op = tracer_.kind_ended_by(event);
+  if (op == nullptr) return;
+  const Thread& thread = threads_.front();
+  const auto [earlier_call, wait_call] = thread.calls;
+  const Nanos took_ns = tracer_.ring().find(event.release.from.op)->duration_ns;
+  // It may have come straight from a wait of its own for the same op.
+  if (const LocalTime near_end = event.at - std::min(took_ns, kWakingNs);
+      earlier_call < near_end && wait_call >= near_end) {
+    return;
+  }
+  const std::uint64_t run = op->ended_runs();
+  const std::uint64_t gap = op->waiter == thread.serial ? run - op->waited_run : 0;
+  op->waiter = thread.serial;
+  op->waited_run = run;
+  op->awaited_until_run = std::max(op->awaited_until_run, run + 2 * gap + 2);
 }
 
 void OwnThread::op_ended(Kind& kind, const Origin& end) {
@@ -193,7 +211,7 @@ void OwnThread::notice_unended_ops(const Thread& thread, const Kind& kind, Local
   const std::optional<Baseline>& baseline = kind.durations.baseline();
   if (!baseline || now - thread.since < baseline->limit_ns() + kLeastJudgedNs) return;
   for (const auto& [op, ready, began] : running_) {
-    if (op == nullptr || op->waiter == thread.serial || !wakes_a_thread(*op)) continue;
+    if (op == nullptr || is_awaited_by(thread.serial, *op) || !wakes_a_thread(*op)) continue;
     const std::optional<Baseline>& usual = op->durations.baseline();
     if (usual && now - began > usual->median_ns / 2)
       notice(tracer_.record_so_far(*op, *ready, began, now), false);
@@ -210,7 +228,7 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
   if (delayed_.summary.end.excess_ns - thread.origin.summary.end.excess_ns < half_ns) return false;
   const Kind* const op = polled_.at > thread.since ? nullptr : tracer_.kind_ended_by(delayed_);
   // Then it learns of such an op from lastin, and not by means of its own.
-  if (op != nullptr && op->waiter == thread.serial) return false;
+  if (op != nullptr && is_awaited_by(thread.serial, *op)) return false;
   const bool may_be_chance = op != nullptr && !wakes_a_thread(*op);
   return now - delayed_.at <= baseline->median_ns + (may_be_chance ? half_ns / 4 : half_ns);
 }
@@ -232,6 +250,7 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   if (Kind* const op = std::exchange(unfollowed_.first, nullptr))
     op->followed_runs += now - unfollowed_.second < kWakingNs ? 1 : 0;
   called_ = now;
+  thread.calls = {thread.calls[1], now};
   // Those that it found waiting, and that it now waits with, are not taking turns with it.
   if (is_wait(subject)) {
     thread.waits = true;

@@ -59,7 +59,7 @@ class OwnThread {
   void wait(bool blocks, LocalTime now, std::optional<NodeId> sender = {});
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
-  // It has called wait() for that, whether or not it had to block.
+  // Its latest call was a wait() for that, which did not block.
   void waited_for(const Origin& event);
   // For each op on a worker. `ready` must stay valid until it has returned. It has ended only
   // if it did not fail.
@@ -112,7 +112,8 @@ class OwnThread {
     std::uint64_t previous_subject = 0;
     Waits waits_since;
     Origin origin;
-    LocalTime since;  // When the current stretch began.
+    LocalTime since;                   // When the current stretch began.
+    std::array<LocalTime, 2> calls{};  // Its latest two, in order.
 
     [[nodiscard]] bool works_with(const Thread& other) const;
     void go_on(const Origin& event, LocalTime now) {

@@ -58,9 +58,12 @@ struct Kind {
   // if no other node runs it.
   std::array<float, 8> early_ns{};
   std::uint64_t early_runs = 0;
-  // These two for OwnThread: the latest thread that called wait() for one of its runs, and how many
-  // of them ended just as a thread made a call.
+  // These for OwnThread: the latest thread that needed wait() to learn of one of its runs, the
+  // count of runs then and up to which it can be expected to do so again, and how many runs ended
+  // just as a thread made a call.
   std::uint64_t waiter = 0;
+  std::uint64_t waited_run = 0;
+  std::uint64_t awaited_until_run = 0;
   std::uint64_t followed_runs = 0;
 
   [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }

@@ -187,13 +187,15 @@ class BesideAnOp : public OwnThreads {
       thread_->op_ended(op_, tracer_.end_on(0));
     };
     if (op_us < stretch_us) end_op();
-    const OpId link = thread_->call(kSendCall, true, now_ + stretch_us * kMicro).release.from.op;
+    const OpId link = thread_->call(ending_call_, true, now_ + stretch_us * kMicro).release.from.op;
     if (op_us >= stretch_us) end_op();
-    if (waits_for_it_) thread_->waited_for(tracer_.end_on(0));
     now_ = now_ + std::max(op_us, stretch_us) * kMicro;
+    if (waits_for_it_ && ending_call_ != kWaitCall) thread_->wait(false, now_);
+    if (waits_for_it_) thread_->waited_for(tracer_.end_on(0));
     return tracer_.ring().find(link)->duration_ns / kMicro;
   }
 
+  std::uint64_t ending_call_ = kSendCall;
   bool waits_for_it_ = false;  // Later, by wait().
 
  private:
@@ -221,6 +223,21 @@ TEST_F(BesideAnOp, ThatIsStillRunningKeepsItsDelay) {
 TEST_F(BesideAnOp, WhoseFutureItWaitsForHasOnlyItsOwnWork) {
   settle(2'000);
   EXPECT_EQ(step(202'000, 210'000), 8'000);
+}
+
+TEST_F(BesideAnOp, ThatItOnceWaitedForMayStillWaitForItsFuture) {
+  waits_for_it_ = true;
+  step(9'900, 10'000);
+  waits_for_it_ = false;
+  settle(9'900);
+  EXPECT_EQ(step(49'900, 50'000), 100);
+}
+
+TEST_F(BesideAnOp, MayWaitForItsFutureAndThenForItsEvent) {
+  waits_for_it_ = true;
+  ending_call_ = kWaitCall;
+  settle(9'900);
+  EXPECT_EQ(step(49'900, 50'000), 100);
 }
 
 TEST_F(BesideAnOp, ThatWakesItBeforeReturningHasNoDelay) {

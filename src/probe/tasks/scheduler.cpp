@@ -97,8 +97,8 @@ void Scheduler::before_wait(const EventState* event, bool blocks) {
   if (std::this_thread::get_id() == maker_) maker_waits_ = blocks;
   if (!own_thread_) return;
   core_.attempt([&] {
-    if (event != nullptr && !blocks) own_thread_->waited_for(event->origin);
     own_thread_->wait(blocks, core_.host().now(), event != nullptr ? event->sender : std::nullopt);
+    if (event != nullptr && !blocks) own_thread_->waited_for(event->origin);
   });
 }
 

@@ -30,3 +30,10 @@ def test_one_delay_is_charged_what_it_cost(seed):
     output = output_of("sim_test", f"Seeds/OneDelay.*/{seed}", seed + 1)
     with promised():
         assert "FAILED" not in output
+
+
+@known_issue("many-slow-nodes-raise-the-common-part")
+def test_the_common_part_of_a_delay_is_right_though_many_nodes_lose_more():
+    output = output_of("sim_test", "Seeds/GeneratedPeers.*/358", 359)
+    with promised():
+        assert "FAILED" not in output
