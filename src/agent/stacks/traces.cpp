@@ -92,20 +92,22 @@ std::vector<Trace> Samples::traces(bool workers) {
 }
 
 std::vector<Trace> Samples::sleeps() {
-  std::vector<Taken> firsts;
+  std::vector<Taken> lasts;
   std::uint64_t cpu_ns = 0;
   for (const Taken& one : taken_) {
     if (one.header.worker || one.header.kind != Sample::Kind::blocked) continue;
     const std::uint64_t before_ns = std::exchange(cpu_ns, one.ring->at(one.position).file.cpu_ns);
-    if (firsts.empty() || cpu_ns != before_ns) {
-      firsts.push_back(one);
+    if (lasts.empty() || cpu_ns != before_ns) {
+      lasts.push_back(one);
     } else {
-      firsts.back().weight_ns += one.weight_ns;
+      // Python's frames are known only once the run is overdue.
+      const Nanos earlier_ns = std::exchange(lasts.back(), one).weight_ns;
+      lasts.back().weight_ns += earlier_ns;
     }
   }
-  std::ranges::stable_sort(firsts, std::greater(), &Taken::weight_ns);
+  std::ranges::stable_sort(lasts, std::greater(), &Taken::weight_ns);
   std::vector<Trace> traces;
-  for (const Taken& one : std::span(firsts).first(std::min(firsts.size(), kMostUnwound)))
+  for (const Taken& one : std::span(lasts).first(std::min(lasts.size(), kMostUnwound)))
     add_trace(one, traces);
   std::ranges::sort(traces, {}, &Trace::into_run_ns);
   return traces;
