@@ -12,6 +12,8 @@ It showed in 3 of 3 runs. The control calls the first side from a line of its ow
 
 **Tried, and left.** A second mode in the baseline was dropped, since it would also absorb the work of every fourth step. A period from the count of runs read was too rough, and failed 3 of 20 generated models. After a delay, one healthy long run can still be added to the late rank's.
 
+**Mended.** The first fix hid a delay of all that was as long as the regular runs, so a run out of turn in a slow generation is not regular.
+
 **Cost.** Up to 4,096 entries are read for a long run of an op whose mean is twice its median.
 
 **Test.** `OfASubCycleAndTheGapsOfItsHalosHaveOnlyTheirDelays` and `DoNotIncludeWorkThatOnlySomeStepsHave` in `tests/agent/healthy_ops_test.cpp`.

@@ -10,6 +10,8 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it, and r
 
 **Tried, and left.** Telling a join by the function's name was dropped, since `pthread_join` ends in a jump to code with no symbol. A thread that spins on a flag, or whose helper was late by itself too, is still the cause on its own rank.
 
+**Mended.** The first fix also took such a call off a peer's vote. With listeners, a delay of all was then one rank's, so that is undone: ranks that join in the very op that another is late in still vote as late.
+
 **Cost.** None that was measured.
 
 **Test.** `AJoinLeadsToTheCallThatTheOtherThreadWasIn` and `AListenerThatGetsMailMeanwhileWasNotWaitedFor` in `tests/agent/activity_test.cpp`.

@@ -10,6 +10,8 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it, and r
 
 **Tried, and left.** A baseline from each host's own ranks needs no messages, but a slow host would hide itself. A member's first ten or so generations are still held against all ranks, and so are members that keep meeting in the world.
 
+**Mended.** The first fix hid a slow row of a grid, so a component that sends to other ranks has no baseline of its own.
+
 **Cost.** A job of several components samples each op twice, in up to 32,768 further series.
 
 **Test.** `AreHeldAgainstTheirOwnComponents` in `tests/agent/healthy_ops_test.cpp`.

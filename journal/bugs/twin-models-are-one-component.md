@@ -10,6 +10,8 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it.
 
 **Tried, and left.** Unnamed twins, and those that keep in step, cannot be told from the rows of one grid.
 
+**Mended.** The first fix parted named rows whose solvers differ, so groups that exchange messages are joined as before.
+
 **Cost.** None that was measured.
 
 **Test.** `TellsModelsThatShareTheirCodeFromRowsByTheirNamesAndSteps` in `tests/query/components_test.cpp`.

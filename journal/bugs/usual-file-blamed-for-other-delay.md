@@ -10,6 +10,8 @@ It showed in every run (3 of 3), in 9 of 10 delayed steps. Named pipes stand for
 
 **Fix.** As for [busy-ranks-sleep-reads-running](busy-ranks-sleep-reads-running.md). The stacks and files of a run that was on time are then taken off, and an op that waited for a file is sampled from its start. See [what-a-cause-describes](../what-a-cause-describes.md).
 
+**Mended.** The first fix let one sample of a brief healthy sleep outvote the usual place, so a new sleep must have been seen for a third of the delay.
+
 **Cost.** None that was measured.
 
 **Test.** `AFileThatTakesItsUsualTimeIsNotThatOfTheDelay` and `OfTwoSleepsTheUsualOneIsNotGivenAsSure` in `tests/agent/activity_test.cpp`.

@@ -50,8 +50,7 @@ bool is_given_name(const std::string& barrier) {
   return !std::regex_match(barrier, made);
 }
 
-// The program has given them different names, and they take different numbers of steps. Rows of one
-// grid keep in step.
+// The program has given them different names, and they take different numbers of turns.
 bool are_twins(const RankGroup& one, const RankGroup& other) {
   if (one.loop == nullptr || other.loop == nullptr) return false;
   const auto stem = [](const std::string& name) { return name.substr(0, name.rfind(".rank")); };
@@ -93,7 +92,7 @@ class RankGrouping {
       NodeSet linked = common_ranks(neighbours_of(loop), ranks);
       if (linked.empty()) continue;
       linked.add(loop.members);
-      add_loop({loop.barrier, linked});
+      add_loop({loop.barrier, linked, true});
     }
     for (const NodeId rank : left_.nodes())
       join_by_code(take(rank), alone.contains(rank) ? NodeSet() : ranks);
@@ -105,6 +104,7 @@ class RankGrouping {
   struct Loop {
     const BarrierFacts* barrier;
     NodeSet members;  // Those that run the program.
+    bool by_halos = false;
   };
 
   [[nodiscard]] bool has_one_code(const NodeSet& members) const {
@@ -148,10 +148,10 @@ class RankGrouping {
     return single;
   }
 
-  void join_by_code(RankGroup group, const NodeSet& among) {
+  void join_by_code(RankGroup group, const NodeSet& among, bool by_halos = false) {
     const auto like = std::ranges::find_if(groups_, [&](const RankGroup& other) {
       return !common_ranks(other.ranks, among).empty() &&
-             is_same_code(group.work_ns, other.work_ns) && !are_twins(group, other);
+             is_same_code(group.work_ns, other.work_ns) && (by_halos || !are_twins(group, other));
     });
     like != groups_.end() ? like->add(group) : groups_.push_back(std::move(group));
   }
@@ -170,7 +170,7 @@ class RankGrouping {
       return;
     }
     for (const NodeId rank : common_ranks(members, left_).nodes()) parts.push_back(take(rank));
-    for (RankGroup& part : parts) join_by_code(std::move(part), members);
+    for (RankGroup& part : parts) join_by_code(std::move(part), members, loop.by_halos);
   }
 
   const ComponentFacts& facts_;

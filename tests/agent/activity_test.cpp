@@ -197,6 +197,13 @@ TEST_F(SampledOp, OfTwoSleepsTheUsualOneIsNotGivenAsSure) {
   EXPECT_TRUE(innermost(cause) == "read_forcing" || cause.sampled_ns) << innermost(cause);
 }
 
+TEST_F(SampledOp, OneSampleOfABriefSleepIsNotThePlaceOfALongDelay) {
+  run_often({{22 * kMilli, "read_forcing", true}});
+  run({{22 * kMilli, "read_forcing", true}}, 0);
+  const Stretch work = run({{34 * kMilli, "read_forcing", true}, {2 * kMilli, "log", true}}, 0);
+  EXPECT_EQ(innermost(cause_in(work, 22 * kMilli)), "read_forcing");
+}
+
 TEST_F(SampledOp, AFileBehindALinkHasOneName) {
   const std::filesystem::path folder =
       std::filesystem::canonical(testing::TempDir()) / fmt::format("linked-{}", getpid());

@@ -86,6 +86,33 @@ TEST(HealthyOps, DoNotIncludeWorkThatOnlySomeStepsHave) {
   }
 }
 
+TEST(HealthyOps, DoNotIncludeALongRunOutOfTurn) {
+  Scenario scenario{.ranks = 4, .ranks_per_host = 4, .jitter = 0.01};
+  scenario.step = {{Verb::sendrecv, 300 * kMicro}, {Verb::allreduce, kMilli}};
+  for (std::uint32_t step = 0; step < 60; ++step) {
+    for (std::uint32_t run = 0; run <= 10; ++run, scenario.order.push_back(0)) {
+      if ((run > 0 && run % 5 == 0) || (step == 50 && run == 7))
+        scenario.common_ns[scenario.order.size()] = 6 * kMilli;
+    }
+    scenario.order.push_back(1);
+  }
+  EXPECT_NEAR(Recorded(scenario).excess_ns(is_of_all, 10), 6 * kMilli, kMilli);
+}
+
+TEST(HealthyOps, DoNotIncludeThoseOfASlowRowOfAGrid) {
+  Scenario scenario{.ranks = 4,
+                    .ranks_per_host = 4,
+                    .splits = {{2}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::sendrecv, 5 * kMilli}, {Verb::allreduce, 10 * kMicro, 1}},
+                    .steps = 100,
+                    .jitter = 0.01};
+  for (std::uint32_t call = 1; call < scenario.calls(); call += 2) {
+    for (const std::uint32_t rank : {2, 3}) scenario.uneven_ns[{call, rank}] = 2 * kMilli;
+  }
+  EXPECT_GT(Recorded(scenario).excess_ns(is_any_op, 50, "world.split0.rank2"), 50 * kMilli);
+}
+
 TEST(HealthyOps, BeforeAFewStagesAreNoSeldomWork) {
   for (const std::uint32_t stages : {3, 4}) {
     Scenario scenario{.ranks = 4, .ranks_per_host = 4, .jitter = 0.01};

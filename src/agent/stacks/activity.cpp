@@ -142,7 +142,11 @@ void describe_sleep(Cause& cause, const OpRun& run, Samples& samples, const Usua
                                 [&](const Trace& one) { return one.calls() == trace.calls(); });
   };
   const Trace* trace = commonest(traces, is_new);
-  if (trace == nullptr) trace = trace_in_state(traces, ThreadState::blocked);
+  // A usual run's samples miss brief sleeps, so a new one must be able to hold the delay.
+  Nanos seen_ns = 0;
+  for (const Trace& one : traces)
+    seen_ns += trace != nullptr && one.calls() == trace->calls() ? one.sampled_ns + kMilli : 0;
+  if (3 * seen_ns < cause.excess_ns()) trace = trace_in_state(traces, ThreadState::blocked);
   cause.stack = stack_of(trace);
   const auto is_elsewhere = [&](const Trace& one) { return one.calls() != trace->calls(); };
   if (usual_traces.empty() && usual_ns > cause.excess_ns() &&
@@ -330,13 +334,13 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
       const bool explains_all = work.to - call.to - off_ns < typical_ns + excess_ns / 4 &&
                                 2 * in_call_ns > std::max(excess_ns - off_ns, excess_ns / 2);
       if (explains_all || in_call_ns - typical_ns >= std::max(kMilli / 2, excess_ns / 4))
-        latest = {lane, &call, lost, explains_all};
+        latest = {lane, &call, lost, true, explains_all};
     }
   }
   if (!latest) return std::nullopt;
   Samples samples(rank, lane_index, work, typical_ns, host, clock);
   std::vector<Trace> traces = samples.traces(false);
-  if (slept_until({&rank, lane_index, &work}, traces, *latest, typical_ns)) return latest;
+  const bool slept = slept_until({&rank, lane_index, &work}, traces, *latest, typical_ns);
   // Serial code that runs after the call does not show what the thread did during it.
   std::erase_if(traces, [&](const Trace& trace) {
     return trace.into_run_ns > latest->call->to - work.from && !trace.waits_for_team &&
@@ -346,7 +350,8 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   const SiteName* const site = rank.op(latest->call->op).kind->to;
   const bool waited =
       traces.empty() ? is_in_team(site) && lane_index == 0 : lead_of_waiting_ns(traces) > 0;
-  return waited ? latest : std::nullopt;
+  latest->in_team = waited;
+  return waited || slept ? latest : std::nullopt;
 }
 
 std::optional<Activity> activity_beyond_own_usual(const Cause& cause, Ranks& host,

@@ -38,6 +38,7 @@ struct TeamCall {
   std::uint16_t lane = 0;
   const Stretch* call = nullptr;
   LostTime lost_since;        // By whichever of the two threads then waited longer for a core.
+  bool in_team = true;        // Otherwise the thread may have waited for a third, that was as late.
   bool explains_all = false;  // With that loss. Otherwise the rest of the work was late too.
 };
 // If `work` was long because its thread waited for another of its rank, which was itself in a call

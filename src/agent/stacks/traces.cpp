@@ -101,8 +101,9 @@ std::vector<Trace> Samples::sleeps() {
       lasts.push_back(one);
     } else {
       // Python's frames are known only once the run is overdue.
-      const Nanos earlier_ns = std::exchange(lasts.back(), one).weight_ns;
-      lasts.back().weight_ns += earlier_ns;
+      const Taken earlier = std::exchange(lasts.back(), one);
+      lasts.back().weight_ns += earlier.weight_ns;
+      lasts.back().sampled_ns = earlier.sampled_ns + one.into_run_ns - earlier.into_run_ns;
     }
   }
   std::ranges::stable_sort(lasts, std::greater(), &Taken::weight_ns);
@@ -181,6 +182,7 @@ Trace Samples::trace_of(const Taken& one) {
               .kind = one.header.kind,
               .weight_ns = one.weight_ns,
               .into_run_ns = one.into_run_ns,
+              .sampled_ns = one.sampled_ns,
               .past_usual = one.into_run_ns > typical_ns_,
               .on_time = one.header.on_time};
   const std::vector<timeline::ReturnAddress> frames =

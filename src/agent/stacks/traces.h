@@ -21,6 +21,7 @@ struct Trace {
   timeline::Sample::Kind kind{};
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
+  Nanos sampled_ns = 0;  // Of a sleep, from its first sample to its last.
   bool past_usual = false;
   bool on_time = false;  // The run was not overdue yet.
 
@@ -58,6 +59,7 @@ class Samples {
     timeline::Sample::Header header{};
     Nanos weight_ns = 0;  // The time that it stands for.
     Nanos into_run_ns = 0;
+    Nanos sampled_ns = 0;
   };
 
   void add_trace(const Taken& one, std::vector<Trace>& traces);

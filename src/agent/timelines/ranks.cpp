@@ -99,7 +99,15 @@ void Rank::note_peers(const RunClock& clock) {
   if (lanes_.empty() || (before == component_ && clock.horizon() - peers_noted_ < kSecond)) return;
   peers_noted_ = clock.horizon();
   const Group* peers = &peers_at(lanes_[main_lane()], peers_noted_, clock);
-  if (peers == world_) peers = nullptr;
+  // Rows of one grid may make no collective but their own.
+  const auto leaves = [&](const timeline::Post& post) {
+    return post.action == timeline::Action::send &&
+           !peers->members.contains(NodeId{timeline::peer_of(post.key)});
+  };
+  if (peers == world_ ||
+      lanes_[main_lane()].find_posts({}, peers_noted_, peers_noted_, leaves).before) {
+    peers = nullptr;
+  }
   if (std::exchange(peers_, peers) == peers) return;
   for (Op& one : ops_) one.among_peers = nullptr;
 }

@@ -114,7 +114,10 @@ void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work
   if (length_ns < question_.late_ns) return;
   const auto index = static_cast<std::uint16_t>(&lane - rank_.lanes().data());
   const auto team = awaited_team_call(rank_, index, work, host_.host(), clock_);
-  take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0), lost);
+  take(when,
+       length_ns -
+           (team && team->in_team ? team->call->to - std::max(team->call->from, work.from) : 0),
+       lost);
 }
 
 // A rank that is ahead or behind comes to the same place in the program at another time.

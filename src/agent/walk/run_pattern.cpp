@@ -18,7 +18,7 @@ auto is_op_of(const Stretch& run) {
 }  // namespace
 
 Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baseline& usual,
-                      Nanos excess_ns, std::pair<RunTime, RunTime> generation) {
+                      Nanos excess_ns, std::pair<RunTime, RunTime> generation, Nanos slow_ns) {
   const Nanos mean_ns = lane.mean_ns(run);
   if (mean_ns < 2 * usual.median_ns) return 0;
   const Nanos least_long_ns = std::max({usual.limit_ns(), 4 * usual.median_ns, mean_ns});
@@ -26,13 +26,19 @@ Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baselin
   std::vector<Nanos> periods;  // In runs, from each long one to the next.
   std::optional<Nanos> since_long;
   Nanos runs_in_generation = 0;
+  std::vector<Nanos> back;  // The two periods before this run.
+  RunTime later_end;
   const auto take = [&](const LaneHistory::Run& one) {
     runs_in_generation += one.to > generation.first ? 1 : 0;
     if (since_long) ++*since_long;
     if (one.to - one.from <= least_long_ns) return true;
-    if (const auto period = std::exchange(since_long, 0)) periods.push_back(*period);
+    if (const auto period = std::exchange(since_long, 0)) {
+      periods.push_back(*period);
+      if (later_end <= run.to && back.size() < 2) back.push_back(*period);
+    }
+    later_end = one.to;
     if (one.to != run.to) long_ns.push_back(one.to - one.from - usual.median_ns);
-    return long_ns.size() < kRunsOfAPattern;
+    return long_ns.size() < 2 * kRunsOfAPattern || back.size() < 2;
   };
   const RunTime until = std::min(generation.second, run.to + kMeansLookedAhead * mean_ns);
   lane.each_work({}, until, kMostEntriesForAPattern, is_op_of(run), take);
@@ -46,6 +52,9 @@ Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baselin
       2 * (mean_ns - usual.median_ns) * period < median_ns) {
     return 0;
   }
+  if (2 * slow_ns >= excess_ns && back.size() == 2 && back[0] < period &&
+      back[0] + back[1] != period)
+    return 0;
   const Nanos most_ns = long_ns[long_ns.size() - 2];
   return excess_ns <= most_ns + most_ns / 4 ? excess_ns : median_ns;
 }

@@ -325,8 +325,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   Nanos common_ns = parts.common_ns;
   const LaneHistory& lane = rank.lanes()[walk.lane];
   if (baseline && common_ns > 0) {
-    const Nanos regular_ns =
-        regular_part_ns(lane, wait.call, *baseline, common_ns, {walk.since, walk.triggered});
+    const Nanos regular_ns = regular_part_ns(lane, wait.call, *baseline, common_ns,
+                                             {walk.since, walk.triggered}, walk.origin.slow_ns);
     *link.typical_ns += regular_ns;
     common_ns -= regular_ns;
   }
