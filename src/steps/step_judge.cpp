@@ -165,6 +165,13 @@ Nanos usual_part_ns(const StepLeg& leg, const Cause& cause, const UsualStep& usu
   const std::vector<Nanos> runs_ns = longest_runs_ns(usual.paths_like(leg), cause.op);
   if (runs_ns.size() < kLeastUsualPaths) return as_cause_ns;
   const Nanos as_run_ns = runs_ns[(runs_ns.size() - 1) / 2] - cause.typical_ns;
+  // The step has had its usual long run besides.
+  const auto is_regular = [&](const Link& link) {
+    return link.op == cause.op && !link.unusual && 4 * link.typical_ns.value_or(0) >= 3 * as_run_ns;
+  };
+  if (as_run_ns > 2 * cause.typical_ns && leg.longest && !leg.longest->chains.empty() &&
+      std::ranges::any_of(leg.longest->chains.front().links, is_regular))
+    return as_cause_ns;
   return 2 * as_run_ns > cause.excess_ns() ? std::max(as_run_ns, as_cause_ns) : as_cause_ns;
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 #include "sim/random.h"
 #include "support/seeds.h"
 
@@ -97,6 +98,10 @@ TEST(HealthyOps, DoNotIncludeALongRunOutOfTurn) {
     scenario.order.push_back(1);
   }
   EXPECT_NEAR(Recorded(scenario).excess_ns(is_of_all, 10), 6 * kMilli, kMilli);
+  const std::vector<Record> steps = steps_of(scenario).steps;
+  const auto slowest = std::ranges::max_element(steps, {}, &Record::duration_ns);
+  ASSERT_TRUE(slowest != steps.end() && slowest->cause);
+  EXPECT_NEAR(slowest->cause->excess_ns(), 6 * kMilli, kMilli);
 }
 
 TEST(HealthyOps, DoNotIncludeThoseOfASlowRowOfAGrid) {
