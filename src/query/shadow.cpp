@@ -23,6 +23,11 @@ double hidden_ns(const NodeLoad& load) { return std::max(load.excess_ns - load.c
 
 double charged_in_run_ns(const NodeLoad& load) { return load.charged_ns / load.path_runs; }
 
+// Of two outsiders neither is known to have more to do.
+double awaited_base_ns(const NodeLoad& rival, const NodeLoad& own) {
+  return rival.is_member ? rival.base_ns : own.is_member ? 0 : own.base_ns;
+}
+
 // Raises the shadows to what this rival casts. `hiders` are the other nodes that are charged, by
 // falling charge in a run, and `runs` is how many the path has room for.
 void cast_shadows(std::span<const NodeLoad> loads, const NodeLoad& rival,
@@ -38,7 +43,7 @@ void cast_shadows(std::span<const NodeLoad> loads, const NodeLoad& rival,
   }
   for (std::size_t i = 0; i < hiders.size(); ++i) {
     const NodeLoad& own = loads[hiders[i]];
-    const double more_base_ns = rival.base_ns - own.base_ns;
+    const double more_base_ns = awaited_base_ns(rival, own) - own.base_ns;
     double behind_in_run_ns = std::max(more_base_ns, 0.0) / runs;
     if (i < hiding)
       behind_in_run_ns +=
@@ -68,7 +73,9 @@ std::vector<double> shadows_ns(std::span<const NodeLoad> loads) {
   std::ranges::sort(charged, std::greater(),
                     [&](std::size_t node) { return charged_in_run_ns(loads[node]); });
   const double runs = std::ranges::max(loads, {}, &NodeLoad::runs).runs;
-  const auto all_hidden_ns = [](const NodeLoad& load) { return load.base_ns + hidden_ns(load); };
+  const auto all_hidden_ns = [](const NodeLoad& load) {
+    return (load.is_member ? load.base_ns : 0) + hidden_ns(load);
+  };
   for (const auto& rivals : {foremost(loads, all_hidden_ns), foremost(loads, hidden_ns)}) {
     for (const std::size_t rival : rivals) {
       std::vector<std::size_t> hiders = charged;

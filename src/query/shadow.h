@@ -17,6 +17,7 @@ struct NodeLoad {
   double most_charged_ns = 0;
   double runs = 0;
   double path_runs = 0;
+  bool is_member = true;  // The barrier does not wait for all the work of one that is not.
 };
 
 // By node, as `loads` is. Each is at most the node's `charged_ns`.

@@ -289,14 +289,13 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   return spans;
 }
 
-// `loads` are by slice, and then by node. A node outside the barrier is nobody's rival.
+// `loads` are by slice, and then by node.
 std::vector<double> sum_shadows(std::span<NodeLoad> loads, std::size_t nodes,
                                 const NodeSet& members) {
   std::vector<double> sums_ns(nodes);
   for (; !loads.empty(); loads = loads.subspan(nodes)) {
-    for (std::size_t node = 0; node < nodes; ++node) {
-      if (!members.contains(static_cast<NodeId>(node))) loads[node].base_ns = 0;
-    }
+    for (std::size_t node = 0; node < nodes; ++node)
+      loads[node].is_member = members.contains(static_cast<NodeId>(node));
     std::ranges::transform(sums_ns, shadows_ns(loads.first(nodes)), sums_ns.begin(), std::plus());
   }
   return sums_ns;

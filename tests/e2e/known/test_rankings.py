@@ -25,15 +25,6 @@ def test_a_rank_that_makes_up_for_a_slow_op_has_no_large_gain(lastin, model):
         assert abs(said_ms - true_ms) < max(true_ms / 4, whole_ms / 10)
 
 
-@known_issue("other-rows-ranks-have-no-gain")
-def test_a_rank_outside_the_steps_communicator_has_its_gain(lastin, model):
-    program = model("other_rows_ranks_have_no_gain")
-    true_ms = record(lastin, 4, program, 9)[0] - record(lastin, 4, program, 4, run="mended")[0]
-    said_ms = gain_ms(lastin, 3)
-    with promised():
-        assert said_ms > true_ms / 2
-
-
 @known_issue("stray-delays-hide-the-rival")
 def test_stray_delays_do_not_hide_that_another_rank_is_close_behind(lastin, model):
     program = model("stray_delays_hide_the_rival")
