@@ -29,9 +29,7 @@ set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)
 set(parts_of_mpi_states 2)
 set(parts_of_mpi_waits 2)
-foreach(topic ops paths rankings steps)
-  set(parts_of_known_${topic} 2)
-endforeach()
+set(parts_of_known_rankings 2)
 
 # add_pytest(NAME FILE [OPTION of lastin_queue...]). Debian's interpreter is named because it is the
 # one that sees Debian's pytest.
