@@ -9,20 +9,15 @@
 namespace lastin::less_evidence {
 namespace {
 
-// Faults and answers that an open bug still breaks often. tests/e2e/known/ asks for each by name.
-const std::set<std::string> kOpen{"coupled/pause/causes", "coupled/restart/causes",
-                                  "coupled/silent-peer/causes"};
-
 struct Options {
   std::uint64_t first = 0;
   std::uint64_t seeds = 64;
   std::vector<std::string> only;
 
   [[nodiscard]] bool wants(const std::string& check) const {
-    return only.empty() ? !kOpen.contains(check)
-                        : std::ranges::any_of(only, [&](const std::string& start) {
-                            return check.starts_with(start);
-                          });
+    return only.empty() || std::ranges::any_of(only, [&](const std::string& start) {
+             return check.starts_with(start);
+           });
   }
 };
 

@@ -624,7 +624,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.varint(walk.owed_ns);
   out.varint(walk.spare_ns);
   for (const bool flag : {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late,
-                          walk.reached_start, walk.origin.at_mark})
+                          walk.reached_start, walk.origin.at_mark, walk.origin.early})
     out.u8(flag ? 1 : 0);
   walk.followed.encode(out);
   walk.path.encode(out);
@@ -660,7 +660,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.owed_ns = length();
   walk.spare_ns = length();
   for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
-                     &walk.reached_start, &walk.origin.at_mark})
+                     &walk.reached_start, &walk.origin.at_mark, &walk.origin.early})
     *flag = in.u8() != 0;
   walk.followed = Followed::decode(in);
   walk.path = Path::decode(in);

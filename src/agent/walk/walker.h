@@ -49,6 +49,7 @@ struct Walk {
     RunTime earliest;         // When the previous generation that ended at the same op began.
     bool at_mark = false;     // It is a call of lastin_step(), which lies inside an op.
     std::uint32_t hosts = 0;  // Those that its barrier has ranks on.
+    bool early = false;       // `slow_ns` is from too few runs to show that an op seldom runs.
   } origin;
   // These two are of a second walk. With the barrier's members, it goes further back until it meets
   // one.

@@ -302,7 +302,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
     if (peers.voters() == 0) {
       // One that seldom runs makes its generation slow, even if it is as long as ever.
-      const Nanos slow_ns = walk.ordinary ? 0 : walk.origin.slow_ns;
+      const Nanos slow_ns = walk.ordinary || walk.origin.early ? 0 : walk.origin.slow_ns;
       const std::optional<Nanos> beyond_ns = beyond_own_runs_ns(ranks_, walk, wait.call, clock_);
       if (beyond_ns) sooner_ns = std::max(*beyond_ns, std::min(sooner_ns, slow_ns));
     }

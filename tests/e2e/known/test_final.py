@@ -16,11 +16,13 @@ def check(name, seed):
 
 
 @known_issue("outage-changes-coupled-charges")
-@pytest.mark.parametrize("name, seed", [
-    ("full-buffer/causes", 260), ("pause/causes", 124), ("restart/causes", 28),
-    ("silent-peer/causes", 12), ("undelivered/top", 116)])
-def test_a_fault_changes_no_charge_in_a_coupled_job(name, seed):
-    check(f"coupled/{name}", seed)
+def test_a_fault_changes_no_charge_in_a_coupled_job():
+    check("coupled/undelivered/top", 116)
+
+
+@known_issue("pause-shortens-a-marked-step")
+def test_a_pause_changes_no_steps_length():
+    check("single/pause/steps", 2000152)
 
 
 @known_issue("outage-moves-part-of-a-delay")
