@@ -5,6 +5,7 @@ import threading
 import time
 
 from model_jobs import charged, model, own_cache, ring  # noqa: F401
+from mpi_programs import sanitizer_options  # noqa: F401
 
 
 def odd_step(lastin, model, how):
