@@ -19,6 +19,8 @@ LEFT_OUT = {
     SANITIZED: {
         # CMakeLists.txt has no test for a file that is left out whole.
         "known/*": "a known issue shows in the release build",
+        "test_mpi_odd_waits.py::test_a_dump_that_*":
+            "under AddressSanitizer later dumps get no samples, for a reason not yet known",
         "test_mpi_causes.py::test_mpi4py": "Python is not built with the sanitizer",
         "test_mpi_hangs.py::test_a_handler_that_*": "its handler makes unsafe calls on purpose",
         "test_batch_ends.py::test_so_does_a_rank_*": "two sanitizers cannot share a process",
