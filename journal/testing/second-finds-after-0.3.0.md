@@ -40,7 +40,7 @@ Leads:
 
 ## The fixes
 
-Three more models then tested the fixes, for 15 to 20 minutes each, and a fourth find came from the launcher's tester. Together they found 20 regressions:
+Three more models then tested the fixes, for 15 to 20 minutes each. With one more from the launcher's tester, they found 20 regressions:
 seven in hangs, links and tools, nine in causes and steps, and four in how jobs start and end. One fix was undone, and the rest were mended.
 The mends had no tester of their own, and nor did the fixes of the viewer's links and of a coupled job's early delays.
 

@@ -13,8 +13,8 @@
 namespace lastin::agent {
 
 std::string real_path(const std::string& path) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC,
-                     .resolve = RESOLVE_CACHED | RESOLVE_NO_MAGICLINKS};
+  constexpr std::uint64_t kOnlyCached = 0x20;  // RESOLVE_CACHED, which the archive's headers lack.
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = kOnlyCached | RESOLVE_NO_MAGICLINKS};
   // Any mount or rename on the host can make one try fail.
   constexpr int kTries = 8;
   Fd file;
