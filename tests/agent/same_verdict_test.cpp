@@ -108,14 +108,14 @@ TEST(GeneratedVerdicts, ChargeNoRankForADelayOfAll) {
   each_spelling([](const RandomModel& model, const Spelling& how) {
     const Blame blame(model.write(how, true));
     EXPECT_LT(blame.charged_ns(), kMilli);
-    EXPECT_NEAR(blame.common_ns, model.common_ns, kMilli + model.common_ns / 10);
+    EXPECT_NEAR(blame.common_ns, model.common_ns, kMilli + 0.1 * model.common_ns);
   });
 }
 
 TEST(GeneratedVerdicts, OfOneRanksDelayAreTheSameHoweverTheProgramIsWritten) {
   each_spelling([](const RandomModel& model, const Spelling& how) {
     const Blame blame(model.write(how, false));
-    EXPECT_NEAR(blame.own_ns[how.first_rank], model.own_ns, kMilli + model.own_ns / 10);
+    EXPECT_NEAR(blame.own_ns[how.first_rank], model.own_ns, kMilli + 0.1 * model.own_ns);
     EXPECT_LT(blame.charged_ns() - blame.own_ns[how.first_rank] + blame.common_ns, kMilli);
   });
 }

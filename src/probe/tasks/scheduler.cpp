@@ -1,6 +1,7 @@
 #include "probe/tasks/scheduler.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -24,7 +25,7 @@ std::optional<PolledWaits> take_polled_waits(LocalTime since) {
 }
 
 Nanos thread_age_ns() {
-  const ProcessMark mark = ProcessMark::of(gettid());
+  const ProcessMark mark = ProcessMark::of(static_cast<pid_t>(syscall(SYS_gettid)));
   const auto ticks = static_cast<Nanos>(mark.pid_space.empty() ? 0 : mark.started_ticks);
   return MachineClock::read_ns(CLOCK_BOOTTIME) - ticks * (kSecond / sysconf(_SC_CLK_TCK));
 }
