@@ -10,6 +10,8 @@ It repeated 3 of 3 times, and once each with a disputed barrier and with SIGSEGV
 
 **Fix.** The launcher keeps a failure that follows the end of profiling apart, and gives it first: "node 1 exited with status 3, after recording stopped when node 2 was silent". It names both, since it cannot know whether the program stopped because of the first.
 
-**Cost.** None.
+**A regression,** which the gate's schedules `two_hosts`, `five_hosts` and `lost_root` found. A program that stops because it was told of a cut had one of its healthy nodes named. An exit within 2.5 s of a timeout now counts as its consequence.
+
+**Cost.** A node that fails by itself in those 2.5 s is not named, unless a signal kills it.
 
 **Test.** `test_a_node_that_fails_after_profiling_has_ended_is_named` in `tests/e2e/test_c_api_odd_calls.py`.

@@ -20,6 +20,8 @@ void FailureFile::append(int descriptor, NodeId writer, const FailureReason& rea
   [[maybe_unused]] const ssize_t written = write(descriptor, out.view().data(), out.size());
 }
 
+bool FailureFile::empty() const { return read_from(descriptor(), 0).empty(); }
+
 void FailureFile::read_into(FailureReason& reason, NodeSet& writers) {
   const std::string bytes = read_from(descriptor(), offset_);
   try {

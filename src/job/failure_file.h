@@ -14,6 +14,7 @@ class FailureFile {
   [[nodiscard]] int descriptor() const { return file_.get(); }
 
   static void append(int descriptor, NodeId writer, const FailureReason& reason);
+  [[nodiscard]] bool empty() const;
   // Adds what was appended since the last call to `reason`, and who did so to `writers`.
   void read_into(FailureReason& reason, NodeSet& writers);
 

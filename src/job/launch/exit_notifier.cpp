@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr auto kFailureDelay = 100ms;
 // Nodes that have finished well end at slightly different times.
 constexpr auto kCleanDelay = 3s;
+// A program that stops this soon after a timeout does so because of it.
+constexpr auto kGivingUp = 2500ms;
 constexpr auto kRepeat = 200ms;
 constexpr int kLastRepeats = 3;
 
@@ -34,7 +36,9 @@ void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
     if (second && !failed_nodes().contains(node)) killed_afterwards_.add(node);
     (second ? later_errors_ : errors_).emplace_back(node, exit.ending.status);
   }
-  const bool went_on = only_profiling_ended() && !exit.signalled_by_launcher;
+  gave_up_ |= exit.ending.status != 0 && failure_.timeout_ns() > 0 &&
+              (!first_told_ || Clock::now() - *first_told_ < kGivingUp);
+  const bool went_on = only_profiling_ended() && !exit.signalled_by_launcher && !gave_up_;
   FailureReason& reason = went_on ? after_profiling_ : failure_;
   if (exit.ending.status != 0 && (reason.empty() || (killed && !follows)))
     reason.add({node, exit.ending.how});
@@ -54,6 +58,7 @@ void ExitNotifier::heard_of(const FailureReason& failure) {
 }
 
 void ExitNotifier::tick() {
+  if (!first_told_ && !file_.empty()) first_told_ = Clock::now();
   if (Clock::now() >= due_) send();
 }
 

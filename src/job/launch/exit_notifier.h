@@ -61,6 +61,8 @@ class ExitNotifier {
   FailureReason departure_;
   std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.
   std::vector<std::pair<NodeId, int>> later_errors_;
+  std::optional<Clock::time_point> first_told_;  // When some node told of a failure.
+  bool gave_up_ = false;                         // The program stops because of that.
   Clock::time_point due_ = Clock::time_point::max();
 };
 

@@ -55,7 +55,8 @@ bool has_item(const char* list, const char* word, auto compare) {
 // list lets those through, and else the ones that it gives. A later list replaces an earlier one.
 void choose_preloads(const char* list) {
   if (has_several_programs) return keep_exported_value(list, kPreloadVariable);
-  static const char* const own = std::getenv(kPreloadVariable);
+  static constinit const char* own = nullptr;  // A guard would need the C++ runtime.
+  if (own == nullptr) own = std::getenv(kPreloadVariable);
   if (own == nullptr) return;
   setenv(kPreloadVariable, own, 1);
   const std::string_view all = own;
