@@ -70,9 +70,11 @@ TEST_F(Roll, ManyRanksMakeAFileAHostAndLeaveNone) {
 TEST_F(Roll, AnAbsentRankStopsAllAndFewSaySo) {
   for (const int absent : {0, many_ranks() - 1}) {
     const auto verdicts = call(many_ranks(), absent, 200);
-    const std::set<int> missing = missing_in(verdicts);
-    ASSERT_EQ(missing.size(), 1);
-    EXPECT_NE(*missing.begin(), -1);
+    EXPECT_FALSE(missing_in(verdicts).contains(-1));
+    // One that gets no core for a second stops too, without having read whom the others miss.
+    auto of_readers = verdicts;
+    std::erase_if(of_readers, [](const auto& verdict) { return verdict.error == ETIMEDOUT; });
+    EXPECT_EQ(missing_in(of_readers).size(), 1);
     EXPECT_GE(std::ranges::count(verdicts, true, &FolderRollCall::Verdict::to_say), 1);
     EXPECT_LE(std::ranges::count(verdicts, true, &FolderRollCall::Verdict::to_say), 2);
     roll(0).clear_away();
