@@ -56,4 +56,4 @@ def test_the_agent_of_a_solver(tmp_path):
     for one_of_each in ("SegmentReader::read_run", "Walker::run"):
         assert own_instructions(tmp_path / "counts", one_of_each) > 0
     [total] = re.findall(r"^totals: (\d+)", (tmp_path / "counts").read_text(), re.MULTILINE)
-    assert 100 < int(total) / 50_000 < 1_850
+    assert 100 < int(total) / 50_000 < 2_000
