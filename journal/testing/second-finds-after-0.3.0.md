@@ -62,4 +62,4 @@ Leads:
 - The agent's instructions for a solver's generation had grown from 1,801 at 535f446 to 1,935. No function has over 15 of the 134: they are the walks for brief delays that recur, and the looks at peers.
   That is what those fixes cost, so the test's limit went from 1,850 to 2,000.
 - `Roll.AnAbsentRankStopsAllAndFewSaySo` failed once, beside a build. On one core it failed every time: tens of its 1,200 ranks time out, and stop like the others without having read the verdict.
-  It now lets those differ in whom they miss. All must still stop.
+  It now lets those differ in whom they miss. All must still stop. Another model checked that, and asked for the case of four ranks beside it, in which none may time out.

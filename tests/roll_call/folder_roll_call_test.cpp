@@ -81,6 +81,15 @@ TEST_F(Roll, AnAbsentRankStopsAllAndFewSaySo) {
   }
 }
 
+TEST_F(Roll, AFewRanksAllReadTheOneVerdict) {
+  for (const int absent : {0, 3}) {
+    const auto verdicts = call(4, absent, 200);
+    EXPECT_EQ(missing_in(verdicts).size(), 1);
+    for (const auto& verdict : verdicts) EXPECT_TRUE(verdict.error == 0 && !verdict.in_doubt);
+    roll(0).clear_away();
+  }
+}
+
 TEST_F(Roll, ARankThatComesAfterAnotherGaveUpDoesNotGoOnAlone) {
   EXPECT_EQ(roll(1).call(1, 2, 0).missing, 0);
   EXPECT_EQ(roll(kAmpleMs).call(0, 2, 0).missing, 0);
