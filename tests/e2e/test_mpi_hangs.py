@@ -8,6 +8,7 @@ from bench.mpi.jobs import OPENMPI
 from conftest import json_lines, wait_until
 from edge_jobs import agent_of, ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from test_mpi_harmless import build_plain
 from whole_job import suspended
 
 
@@ -137,6 +138,8 @@ def test_watch_speaks_when_the_first_host_freezes(lastin, build):  # noqa: F811
         wait_until(lambda: "rank 0's host is silent" in told.read_text(), 60, "word of the silence")
 
 
-def test_an_openmp_thread_that_hangs_has_its_function(lastin, build):  # noqa: F811
-    start_stalled(lastin, build(OPENMPI, "stuck_worker.c", "-fopenmp"), "", "auto", ("1", ""))
+def test_an_openmp_thread_that_hangs_has_its_function(lastin):
+    """ThreadSanitizer cannot see OpenMP's own barriers, so the program has no sanitizer."""
+    program = build_plain(lastin.folder / "program", "stuck_worker.c", "-fopenmp")
+    start_stalled(lastin, program, "", "auto", ("1", ""))
     wait_until(lambda: "read_tile" in lastin.run("status", status=None).stdout, 60, "its stack")
