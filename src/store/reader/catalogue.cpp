@@ -82,7 +82,8 @@ Catalogue catalogue_so_far(const Poll& poll) {
   }
   if (!whole(poll)) catalogue.doubt = poll.doubt("what the store holds");
   const auto is_away = [](const Poll::Voter& voter) { return !voter.reply; };
-  catalogue.may_lack_runs = std::ranges::count_if(poll.voters(), is_away) > 1;
+  catalogue.may_lack_runs =
+      poll.voters().size() > kReplicas && std::ranges::count_if(poll.voters(), is_away) > 1;
   return catalogue;
 }
 

@@ -15,7 +15,7 @@ struct Catalogue {
   std::map<LogId, Quorum> logs;
   std::set<Slot> damaged_hosts;  // Where the row with the run's hosts is.
   std::string doubt;             // Empty if nothing that has been saved can be missing.
-  bool may_lack_runs = false;    // Enough collectors are away to have saved one by themselves.
+  bool may_lack_runs = false;    // Two of more than three are away: they may have saved one.
 };
 
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up
