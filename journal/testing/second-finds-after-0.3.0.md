@@ -63,3 +63,6 @@ Leads:
   That is what those fixes cost, so the test's limit went from 1,850 to 2,000.
 - `Roll.AnAbsentRankStopsAllAndFewSaySo` failed once, beside a build. On one core it failed every time: tens of its 1,200 ranks time out, and stop like the others without having read the verdict.
   It now lets those differ in whom they miss. All must still stop. Another model checked that, and asked for the case of four ranks beside it, in which none may time out.
+- The hung OpenMP program of `test_mpi_hangs.py` had a race reported under ThreadSanitizer, which does not see the OpenMP runtime's barriers. It is now built plain.
+- The page showed an error in place of unknown figures with two of three collectors dead, because the new doubt about a run's bare name came first.
+  With three, no answer about a step outlives two collectors, so the doubt now needs more than three.
