@@ -66,3 +66,4 @@ Leads:
 - The hung OpenMP program of `test_mpi_hangs.py` had a race reported under ThreadSanitizer, which does not see the OpenMP runtime's barriers. It is now built plain.
 - The page showed an error in place of unknown figures with two of three collectors dead, because the new doubt about a run's bare name came first.
   With three, no answer about a step outlives two collectors, so the doubt now needs more than three.
+- Plain programs that link the AddressSanitizer build of `liblastin-regions` crashed at their start. It had the cause of the second item: the loader came before the sanitizer in the search order, and the sanitizer looks for it behind itself.
