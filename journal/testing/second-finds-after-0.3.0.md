@@ -67,3 +67,4 @@ Leads:
 - The page showed an error in place of unknown figures with two of three collectors dead, because the new doubt about a run's bare name came first.
   With three, no answer about a step outlives two collectors, so the doubt now needs more than three.
 - Plain programs that link the AddressSanitizer build of `liblastin-regions` crashed at their start. It had the cause of the second item: the loader came before the sanitizer in the search order, and the sanitizer looks for it behind itself.
+- Four cases of `test_mpi_causes.py::test_c` failed while a build of 24 jobs ran beside them: three had too many void trials, and one had 3 wrong answers in 520. They passed without the build. The three answers were not examined.
