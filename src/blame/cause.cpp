@@ -55,6 +55,22 @@ void narrow(TimedDelay& run, Nanos common_ns) {
   (run.alike ? run.to_ns : run.from_ns) = std::max(run.to_ns - own_ns, run.from_ns);
 }
 
+// How much of a delay's excess the earlier ones have too.
+Nanos overlap_ns(const TimedDelay& delay, std::span<const TimedDelay> earlier, bool on_its_node) {
+  Nanos sum_ns = 0;
+  for (const TimedDelay& one : earlier) {
+    if (on_its_node && one.node != delay.node) continue;
+    const Nanos both_ns = std::min(one.to_ns, delay.to_ns) - std::max(one.from_ns, delay.from_ns);
+    sum_ns += std::max<Nanos>(std::min({both_ns, one.excess_ns, delay.excess_ns - sum_ns}), 0);
+  }
+  return sum_ns;
+}
+
+void keep_latest(std::vector<TimedDelay>& kept, std::span<const TimedDelay> fresh) {
+  kept.insert(kept.end(), fresh.begin(), fresh.end());
+  if (std::ssize(kept) > kDelaysKept) kept.erase(kept.begin(), kept.end() - kDelaysKept);
+}
+
 }  // namespace
 
 bool choose_cause(Record& record, std::span<const ChainTail> tails, std::size_t waited_chain,
@@ -136,17 +152,6 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record,
   return delays;
 }
 
-Nanos RepeatedPauses::charged_ns(const TimedDelay& delay) const {
-  Nanos sum_ns = 0;
-  for (const TimedDelay& earlier : charged_) {
-    const Nanos overlap_ns =
-        std::min(earlier.to_ns, delay.to_ns) - std::max(earlier.from_ns, delay.from_ns);
-    if (earlier.node != delay.node) continue;
-    sum_ns += std::max<Nanos>(std::min({overlap_ns, earlier.excess_ns, delay.excess_ns}), 0);
-  }
-  return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
-}
-
 Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, TakenOut* on_others) const {
   Nanos as_hog_ns = 0;
   Nanos elsewhere_ns = 0;
@@ -173,21 +178,43 @@ Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, TakenOut* on_oth
   return std::max<Nanos>(std::min(as_hog_ns + elsewhere_ns, delay.excess_ns), 0);
 }
 
+bool RepeatedPauses::leave_new_part(Cause& wait, const Record& record,
+                                    std::vector<TimedDelay>& fresh) const {
+  Nanos repeated_ns = 0;
+  for (TimedDelay delay : delays_of(wait, record)) {
+    const Nanos part_ns = std::min(
+        overlap_ns(delay, waits_, false) + overlap_ns(delay, charged_, false), delay.excess_ns);
+    repeated_ns += std::clamp<Nanos>(part_ns, 0, std::max<Nanos>(wait.excess_ns() - repeated_ns, 0));
+    if (part_ns >= delay.excess_ns) continue;
+    // What is new of it is its end.
+    delay.excess_ns -= part_ns;
+    if (part_ns > 0) delay.from_ns = std::max(delay.from_ns, delay.to_ns - delay.excess_ns);
+    fresh.push_back(std::move(delay));
+  }
+  if (repeated_ns > 0 && repeated_ns > wait.excess_ns() - wait.excess_ns() / 10) return false;
+  wait.duration_ns -= repeated_ns;
+  return true;
+}
+
 void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
   if (!record.cause) return;
   std::vector<CauseSum> kept;
   std::vector<TimedDelay> fresh;
+  std::vector<TimedDelay> waits;
   std::vector<TimedDelay> ops;
   TakenOut taken_out;
   record.each_cause([&](Cause cause) {
     const bool op = cause.kind == CauseKind::op;
-    if (!op && !cause.charged_to_node()) return kept.push_back({cause});
+    if (!op && !cause.charged_to_node()) {
+      if (leave_new_part(cause, record, waits)) kept.push_back({cause});
+      return;
+    }
     const std::vector<TimedDelay> delays = delays_of(cause, record, common);
     Nanos repeated_ns = 0;
     Nanos op_ns = 0;
     Nanos taken_off_ns = 0;
     for (const TimedDelay& delay : delays) {
-      if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
+      if (cause.charged_to_node()) repeated_ns += overlap_ns(delay, charged_, true);
       if (!op) continue;
       const Nanos anywhere_ns = charged_to_op_ns(delay, &taken_out);
       op_ns += anywhere_ns;
@@ -204,9 +231,8 @@ void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
     if (op) ops.insert(ops.end(), delays.begin(), delays.end());
     kept.push_back({cause});
   });
-  charged_.insert(charged_.end(), fresh.begin(), fresh.end());
-  if (std::ssize(charged_) > kDelaysKept)
-    charged_.erase(charged_.begin(), charged_.end() - kDelaysKept);
+  keep_latest(charged_, fresh);
+  keep_latest(waits_, waits);
   std::ranges::sort(ops, {}, &TimedDelay::to_ns);
   for (TimedDelay& delay : ops) {
     ops_.insert(std::ranges::upper_bound(ops_, delay.to_ns, {}, &TimedDelay::to_ns),

@@ -69,7 +69,7 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record,
 // different ones. This takes it out of the causes of the later record: a node is not charged twice
 // with the same time. Nor is an op that kept a worker, when a later generation waits for its end,
 // nor one that several nodes were slow in at once, when a later generation's path passes another of
-// them.
+// them. Nor is a link that was cut while several generations were open.
 class RepeatedPauses {
  public:
   // For each saved record in turn.
@@ -82,10 +82,12 @@ class RepeatedPauses {
   // How much of an op's run the earlier records have charged as a hog. With `on_others`, also
   // on other nodes, as far as that is not yet taken out, and for a hog as a whole run.
   [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, TakenOut* on_others) const;
-  [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
+  // For a wait that no node is charged with. False if nothing of it is new.
+  bool leave_new_part(Cause& wait, const Record& record, std::vector<TimedDelay>& fresh) const;
 
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;
+  std::vector<TimedDelay> waits_;  // Those that no node is charged with.
   std::deque<TimedDelay> ops_;  // Of all ops, by their ends.
 };
 

@@ -2,6 +2,8 @@
 // through the entries only where none does.
 #pragma once
 
+#include <algorithm>
+
 #include "query/source.h"
 #include "query/spare_cores.h"
 #include "record/batch.h"
@@ -57,6 +59,10 @@ struct SpanSums {
   Cell steps;
   Tallies tallies;
 };
+
+inline bool has_causes(const Tallies& tallies) {
+  return std::ranges::any_of(tallies.ops, [](const OpTally& one) { return one.blame.steps > 0; });
+}
 
 // Without chains, the ops' time on the critical path is incomplete.
 SpanSums sum_span(const Source& source, Span settled, Detail detail,

@@ -3,12 +3,11 @@
 #include <cmath>
 #include <map>
 
+#include "query/charged_once.h"
 #include "query/coupling.h"
 #include "query/host_steps.h"
 #include "query/lead_in.h"
 #include "query/more_runs.h"
-#include "query/repeats.h"
-#include "query/side_by_side.h"
 #include "query/standing_charges.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
@@ -353,39 +352,76 @@ Json add_all_standing(const Standing& standing, std::map<Who, Cost>& costs) {
           {"excess_ns", std::llround(sum.largest->excess_ns / sum.largest->runs)}};
 }
 
-// Fills in all of `result` but its rows and its pace.
-std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& options,
-                             Ranking& result) {
-  std::vector<Span> spans;
-  std::vector<BarrierSums> barriers;
+// The causes of one barrier.
+struct Caused {
+  std::map<Who, Blame> blames;
+  Nanos uncharged_ns = 0;
+
+  void add(const Source& source, Generation at, std::span<const Culprit> culprits, By by) {
+    for (const Culprit& one : culprits) {
+      const bool charged = is_charged_to_node(one.kind, one.scope);
+      if (!charged) uncharged_ns = add_times(uncharged_ns, one.excess_ns);
+      if (!charged && by != By::op) continue;
+      Blame& blame = blames[by == By::op ? who_is(one.kind, one.op) : who_is(source, one.node, by)];
+      const bool counted = blame.steps > 0 && blame.last == at;
+      blame.merge({1, one.excess_ns, one, at, at, at});
+      blame.steps -= counted ? 1 : 0;
+    }
+  }
+};
+
+// The costs of the causes alone. Fills in `barriers`, and the doubt and uncharged time of `result`.
+std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOptions& options,
+                                    std::vector<BarrierSums>& barriers, Ranking& result) {
   std::map<Who, Cost> costs;
+  if (sources.empty()) return costs;
   const std::vector<Window> windows = resolve_all(sources, options.range);
-  for (const Source& source : sources) {
-    const Window& window = windows[&source - sources.data()];
-    if (result.doubt.empty()) result.doubt = window.doubt;
-    const SpanSums sum = sum_span(source, window.settled, Detail::without_chains);
-    spans.push_back(window.settled);
-    barriers.push_back({&source, window.settled, sum.steps});
-    result.uncharged_ns = add_times(result.uncharged_ns, uncharged_ns(sum.tallies));
-    for (const auto& [who, blame] : blames(source, window.settled, sum.tallies, options.by)) {
+  const std::size_t main = main_barrier(windows);
+  std::vector<Caused> caused(sources.size());
+  bool others_have_causes = false;
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    const Source& source = sources[i];
+    const Span span = windows[i].settled;
+    if (result.doubt.empty()) result.doubt = windows[i].doubt;
+    const SpanSums sum = sum_span(source, span, Detail::without_chains);
+    barriers.push_back({&source, span, sum.steps});
+    if (i == main) {
+      caused[i] = {blames(source, span, sum.tallies, options.by), uncharged_ns(sum.tallies)};
+    } else if (!others_have_causes) {
+      others_have_causes =
+          has_causes(sum_span(source, resolve(source, {}).settled, Detail::without_chains).tallies);
+    }
+  }
+  if (others_have_causes) {
+    caused[main] = {};
+    charge_once(sources, options.range,
+                [&](std::size_t i, Generation at, std::span<const Culprit> culprits) {
+                  caused[i].add(sources[i], at, culprits, options.by);
+                });
+  }
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    result.uncharged_ns = add_times(result.uncharged_ns, caused[i].uncharged_ns);
+    for (const auto& [who, blame] : caused[i].blames) {
       Cost& cost = costs[who];
       if (cost.source == nullptr || blame.excess_ns > cost.blame.excess_ns) {
-        cost = {cost.lost_ns, cost.steps, &source, blame, sum.steps.saved, sum.steps.total_ns};
+        // A range can hold a part of another barrier's generation, and none of its whole ones.
+        const Cell& steps = barriers[i].steps;
+        cost = {cost.lost_ns, cost.steps, &sources[i], blame, std::max(steps.saved, blame.steps),
+                (steps.saved < blame.steps ? barriers[main].steps : steps).total_ns};
       }
       cost.lost_ns = add_times(cost.lost_ns, blame.excess_ns);
       cost.steps += blame.steps;
     }
   }
-  const auto discount = [&](const Culprit& repeat) {
-    const bool charged = is_charged_to_node(repeat.kind, repeat.scope);
-    if (!charged) result.uncharged_ns = add_times(result.uncharged_ns, -repeat.excess_ns);
-    if (!charged && options.by != By::op) return;
-    Cost& cost = costs.at(options.by == By::op ? who_is(repeat.kind, repeat.op)
-                                               : who_is(sources[0], repeat.node, options.by));
-    cost.lost_ns = add_times(cost.lost_ns, -repeat.excess_ns);
-  };
-  find_repeats(sources, spans, discount);
-  find_side_by_side(sources, spans, discount);
+  for (auto& [who, cost] : costs) cost.steps = std::min(cost.steps, cost.saved);
+  return costs;
+}
+
+// Fills in all of `result` but its rows and its pace.
+std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& options,
+                             Ranking& result) {
+  std::vector<BarrierSums> barriers;
+  std::map<Who, Cost> costs = costs_of_causes(sources, options, barriers, result);
   const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
   std::vector<Charge> standing;
   Standing of_nodes;

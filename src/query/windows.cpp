@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "query/derived_steps.h"
-#include "query/step_source.h"
+#include "query/exact_stretches.h"
 #include "query/sweep.h"
 
 namespace lastin::query {
@@ -127,13 +126,16 @@ Span generations_in(const Source& source, Period period) {
   return {nearest_start(period.from_ns), nearest_start(period.to_ns)};
 }
 
+std::size_t main_barrier(std::span<const Window> windows) {
+  return std::ranges::max_element(windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); }) - windows.begin();
+}
+
 std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
   if (sources.size() == 1) return {resolve(sources[0], range)};
   std::vector<Window> windows;
   for (const Source& source : sources) windows.push_back(resolve(source, {}));
   if (windows.empty() || (!range.from && !range.to)) return windows;
-  Window& main = *std::ranges::max_element(
-      windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); });
+  Window& main = windows[main_barrier(windows)];
   const Source& main_source = sources[&main - windows.data()];
   main = resolve(main_source, range);
   const Period period = period_of(main_source, main.settled);
@@ -185,26 +187,17 @@ void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) 
 }
 
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
-    : source_(source), has_nodes_(totals.has_nodes()) {
-  const Span asked = settled;
-  if (source.log.holds_steps() && !settled.empty()) {
-    const std::vector<Stretch> stretches = stretches_of(source, {settled.from, settled.last()});
-    source_ = stretches.at(0).source;
-    settled = resolve(source_, stretches[0].range).settled;
-    for (const auto& [barrier, range] : std::span(stretches).subspan(1))
-      later_.emplace_back(barrier, totals, resolve(barrier, range).settled);
-  }
-  span_ = settled;
-  period_ = period_of(source_, settled);
-  // One generation may hold hundreds of a rank's own steps, and then stands for no few of them.
-  if (source.derived && source.derived->rule().timed_rank && !asked.empty()) {
-    const Period own = period_of(source, asked);
-    const Nanos slack_ns = own.length_ns() / 10;
-    if (!settled.empty() && own.from_ns - period_.from_ns > slack_ns) ++settled.from;
-    if (!settled.empty() && period_.to_ns - own.to_ns > slack_ns) settled.end = settled.last();
-    if (settled.size() < span_.size()) period_ = own;
-    span_ = settled;
-  }
+    : CriticalPath(exact_stretches(source, settled), totals) {}
+
+CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTotals& totals)
+    : source_(stretches[0].source),
+      has_nodes_(totals.has_nodes()),
+      span_(stretches[0].span),
+      whole_(stretches[0].whole),
+      touched_(stretches[0].touched),
+      period_(stretches[0].period) {
+  for (const ExactStretch& later : stretches.subspan(1)) later_.push_back({{&later, 1}, totals});
+  Span settled = whole_;
   std::span<const Piece> stored;
   if (const auto found = totals.of_paths_.find(source_.barrier());
       found != totals.of_paths_.end()) {
@@ -218,11 +211,14 @@ CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span s
     settled.from = span.end;
   }
   fill_in(settled, stored);
+  for (const GenerationPart& part : stretches[0].parts) add_part(part, stored);
+  if (stretches[0].outside.empty()) return;
+  const ExactStretch outside{.source = source_, .parts = stretches[0].outside};
+  outside_.push_back({{&outside, 1}, totals});
 }
 
-void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
-  if (span.empty()) return;
-  // The windows that overlap it, or else the nearest.
+// The windows that overlap the span, or else the nearest.
+PathShares CriticalPath::shares_like(Span span, std::span<const Piece> stored) {
   PathShares like;
   const auto first = std::ranges::partition_point(
       stored, [&](const Piece& piece) { return span_in(piece.head).end <= span.from; });
@@ -231,6 +227,35 @@ void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
        ++piece) {
     like.add(shares_of(decode_totals(piece->bytes)));
   }
+  return like;
+}
+
+void CriticalPath::add_part(const GenerationPart& part, std::span<const Piece> stored) {
+  const Record& record = part.record;
+  const PathShares like = shares_like({record.generation, record.generation + 1}, stored);
+  const PathShares::LinkKind mpi_kind = link_kinds(source_, like);
+  PathWindow window(record.generation, 1);
+  PathShares& shares = window.shares();
+  const auto folded_ns = static_cast<double>(shares.add_chain(record, mpi_kind));
+  if (const auto& run = part.unended) --shares.at(mpi_kind(run->op), run->node, run->op).runs;
+  shares.add_like(like, &PathShare::folded_ns, folded_ns);
+  window.count(record.generation, record.triggered_ns, record.duration_ns);
+  around_.push_back(window.take(source_.barrier()));
+
+  Tallies tallies;
+  tallies.add(record);
+  if (part.counts) {
+    of_parts_.steps.add(record);
+  } else {
+    of_parts_.steps.total_ns += record.duration_ns;
+    for (PathTally& tally : tallies.paths) tally.last = 0;
+  }
+  of_parts_.tallies.merge(tallies);
+}
+
+void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
+  if (span.empty()) return;
+  PathShares like = shares_like(span, stored);
   const bool summarised = like.all().empty();
   // The nodes' totals are held against the path's nodes, which summaries do not have.
   const std::uint64_t most = !summarised  ? kMostRecordsRead
@@ -281,13 +306,14 @@ void CriticalPath::read_records(Span span, const PathShares& like) {
 }
 
 std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period around) const {
-  std::vector<CriticalPath> paths;
+  std::vector<CriticalPath> paths = outside_;
   if (span_.empty()) return paths;
   const Span all = resolve(source_, {}).settled;
-  if (const auto first = first_saved_after(source_, {all.from, span_.from}, around.from_ns))
-    paths.emplace_back(source_, totals, Span{first->generation, span_.from});
+  if (const auto first = first_saved_after(source_, {all.from, touched_.from}, around.from_ns))
+    paths.emplace_back(source_, totals, Span{first->generation, touched_.from});
   const CriticalPath& last = last_stretch();
-  Span after{last.span_.end, last.source_.progress().end};
+  if (&last != this) std::ranges::copy(last.outside_, std::back_inserter(paths));
+  Span after{last.touched_.end, last.source_.progress().end};
   if (const auto next = first_saved_after(last.source_, after, around.to_ns))
     after.end = next->generation;
   if (!after.empty()) paths.emplace_back(last.source_, totals, after);
@@ -314,7 +340,11 @@ Span CriticalPath::span() const {
 }
 
 SpanSums CriticalPath::sums(Detail detail, SummaryPart part, int level) const {
-  SpanSums all = sum_span(source_, span_, detail, part, level);
+  SpanSums all = sum_span(source_, whole_, detail, part, level);
+  const Nanos total_ns = add_times(all.steps.total_ns, of_parts_.steps.total_ns);
+  all.steps.merge(of_parts_.steps);
+  all.steps.total_ns = total_ns;
+  all.tallies.merge(of_parts_.tallies);
   Generation next = span_.end;
   for (const CriticalPath& later : later_) {
     SpanSums more = later.sums(detail, part, level);

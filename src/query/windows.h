@@ -40,6 +40,9 @@ inline std::pair<bool, std::uint64_t> claim_to_be_main(const Progress& progress)
   return {progress.log.info.name == kStep, progress.saved};
 }
 
+// Its index. There must be a window.
+std::size_t main_barrier(std::span<const Window> windows);
+
 // For each barrier. The range numbers the generations of the main one. For the others it stands for
 // the time that those took.
 std::vector<Window> resolve_all(std::span<const Source> sources, Range range);
@@ -76,13 +79,17 @@ class RunTotals {
   std::string doubt_;
 };
 
+struct ExactStretch;
+struct GenerationPart;
+
 // What the critical path of some generations was made of, but for their causes' excess. It comes
 // from the stored windows that lie inside the span, and around those from the records. Only where
 // the records are too many does a stored window stand for them in proportion, or in a run with no
 // totals their summaries. Those put every op on node 0.
 class CriticalPath {
  public:
-  // The totals must outlive it. For steps, it is the path of the generations that they are made of.
+  // The totals must outlive it. For steps, it is the path of the generations that they are made of,
+  // as far as those lie in them.
   CriticalPath(const Source& source, const RunTotals& totals, Span settled);
 
   [[nodiscard]] const Source& source() const { return source_; }
@@ -92,7 +99,7 @@ class CriticalPath {
   // As sum_span(), for its generations.
   [[nodiscard]] SpanSums sums(Detail detail, SummaryPart part = SummaryPart::nodes,
                               int level = kTopLevel) const;
-  // The paths of the barrier's other generations in a longer period: none, one or two.
+  // The paths of the barrier's other generations in a longer period.
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
   // In no order. Each has a `path`.
   void each_window(const TakeWindow& take) const;
@@ -103,15 +110,23 @@ class CriticalPath {
   [[nodiscard]] const CriticalPath& last_stretch() const {
     return later_.empty() ? *this : later_.back();
   }
+  CriticalPath(std::span<const ExactStretch> stretches, const RunTotals& totals);
+
+  static PathShares shares_like(Span span, std::span<const Piece> stored);
+  void add_part(const GenerationPart& part, std::span<const Piece> stored);
   void fill_in(Span span, std::span<const Piece> stored);
   void read_records(Span span, const PathShares& like);
 
   Source source_;
   bool has_nodes_;
   Span span_;
+  Span whole_;  // These two as in ExactStretch.
+  Span touched_;
+  SpanSums of_parts_;
   Period period_;
   std::vector<const Piece*> inside_;
   std::vector<TotalsWindow> around_;
+  std::vector<CriticalPath> outside_;  // The rest of the generations that are cut, if any are.
   std::vector<CriticalPath> later_;  // On the barriers that the steps moved to.
 };
 
