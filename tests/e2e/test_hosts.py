@@ -44,6 +44,12 @@ def test_every_host_gives_the_failed_nodes_status_and_not_a_survivors(lastin, fa
     assert [host.wait(timeout=60) for host in hosts] == [5] * 3
 
 
+def test_a_hosts_only_node_that_exits_with_0_is_not_taken_for_its_launchers_death(lastin):
+    hosts = start_hosts(lastin, 2, "--profile", "off", "--", SAMPLE_NODE, FOREVER, "quit", 1, 5)
+    assert "lastin: node 1 exited with status 0" in hosts[0].communicate(timeout=60)[1]
+    assert hosts[0].returncode == 7
+
+
 def test_a_killed_launcher_ends_the_nodes_of_other_hosts(lastin):
     hosts = start_hosts(lastin, 2, "--grace", 0.2, "--", "sh", "-c", '"$@"; sleep 600', "sh",
                         SAMPLE_NODE, FOREVER)

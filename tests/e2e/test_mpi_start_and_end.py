@@ -23,6 +23,11 @@ def test_a_program_hears_of_no_child_that_it_did_not_start(lastin, build):
     assert record(lastin, OPENMPI, 1, build(OPENMPI, "start_and_end.c")).stdout == "0"
 
 
+def test_the_exit_of_a_child_that_ran_no_handler_of_fork_ends_no_recording(lastin):
+    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "program", "bare_child.c"))
+    assert len(saved(lastin)) == 2 and lastin.json("runs")[0]["state"] == "ended"
+
+
 def test_a_short_job_has_three_copies_though_a_collector_is_slow_to_start(lastin, build):
     command = mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"))
     third = lastin.folder / "lastin-data" / "collector-2"

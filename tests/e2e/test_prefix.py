@@ -3,6 +3,7 @@
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -290,3 +291,22 @@ def test_hosts_in_different_folders_do_not_share_the_default_store(lastin):
         launchers.append(lastin.start("run", "-n", 2, "--hosts", hosts, "--host-index", index,
                                       "--key-file", key, "--", "true", cwd=lastin.folder / index))
     assert all(one.wait(60) == 2 and "another folder" in one.stderr.read() for one in launchers)
+
+
+@each_launcher
+@pytest.mark.parametrize("path, program", [
+    ("/usr/bin:", "model"), (":/usr/bin", "model"), ("", "model"), (None, "true")])
+def test_a_program_is_found_wherever_exec_finds_it(lastin, launcher, path, program):
+    (lastin.folder / "model").symlink_to("/bin/true")
+    variables = {name: value for name, value in {**os.environ, "PATH": path}.items()
+                 if value is not None}
+    lastin.run(*launcher, "--", program, env=variables)
+
+
+@pytest.mark.parametrize("standing", [True, False], ids=["collectors", "folder"])
+def test_a_job_that_may_write_no_file_runs_and_keeps_its_signal(lastin, standing):
+    flags = start_collectors(lastin) if standing else []
+    done = lastin.run(
+        "mpi", *flags, "--", "sh", "-c", "ulimit -c 0; echo ran; echo > file", status=None,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)))
+    assert (done.stdout, done.returncode) == ("ran\n", 128 + signal.SIGXFSZ), done.stderr

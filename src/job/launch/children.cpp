@@ -220,7 +220,9 @@ bool Children::any_running() const {
 }
 
 bool is_program(const std::string& name) {
-  std::istringstream folders(name.find('/') == std::string::npos ? variable("PATH") : ".");
+  // An empty item is the working folder, also at the end.
+  const std::string searched = std::getenv("PATH") != nullptr ? variable("PATH") : "/bin:/usr/bin";
+  std::istringstream folders((name.find('/') == std::string::npos ? searched : "") + ':');
   for (std::string folder; std::getline(folders, folder, ':');) {
     const auto path = std::filesystem::path(folder) / name;
     if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return true;

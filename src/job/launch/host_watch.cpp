@@ -23,7 +23,7 @@ void HostWatch::tick() {
       announce(told);
     } else {
       ended_well_.insert(host);
-      tell_gone(host);
+      tell_gone(host, "exited with status 0");
       if (from_parent) say_busy_at_ = Deadline::clock::now() + kSayBusyEvery;
     }
   }
@@ -31,7 +31,7 @@ void HostWatch::tick() {
   for (const std::uint32_t host : hosts_.unlinked()) {
     if (lost_a_host_ || ended_well_.contains(host) || !refuses_datagrams(host)) continue;
     lost_a_host_ = true;
-    tell_gone(host);
+    tell_gone(host, fmt::format("is gone, with the launcher of host {}", host));
   }
   // It may have ended well after its link was lost. The nodes know.
   if (lost_a_host_ && !failure_ && notifier_.nodes_have_failed())
@@ -77,10 +77,9 @@ void HostWatch::say_busy_if_due() {
   hosts_.tell_neighbours("");
 }
 
-void HostWatch::tell_gone(std::uint32_t host) {
+void HostWatch::tell_gone(std::uint32_t host, std::string_view how) {
   const NodeRange gone = placement_.nodes_of(host);
-  notifier_.left(NodeSet::of_range(NodeId{gone.first}, NodeId{gone.last}),
-                 fmt::format("is gone, with the launcher of host {}", host));
+  notifier_.left(NodeSet::of_range(NodeId{gone.first}, NodeId{gone.last}), how);
 }
 
 // Nodes pass over an empty datagram. A kernel's refusal of one fails the next call.

@@ -38,7 +38,7 @@ class HostWatch {
   void tell(const Termination& ending, bool settles);
   void say_busy_if_due();
   bool refuses_datagrams(std::uint32_t host);
-  void tell_gone(std::uint32_t host);
+  void tell_gone(std::uint32_t host, std::string_view how);
 
   Rendezvous& hosts_;
   const Placement& placement_;

@@ -82,7 +82,7 @@ void Signals::restore() const {
 }
 
 void outlive_stray_signals() {
-  for (const int signal : {SIGPIPE, SIGUSR1, SIGUSR2}) {
+  for (const int signal : {SIGPIPE, SIGXFSZ, SIGUSR1, SIGUSR2}) {
     if (std::signal(signal, [](int) {}) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
 }

@@ -52,9 +52,9 @@ class Signals {
   sigset_t mask_before_{};
 };
 
-// So that the job is run, and its status given, even if nobody reads the launcher's lines, or a
-// batch system's warning comes before the job has begun or after its end. Programs that the
-// launcher starts still get SIGPIPE, SIGUSR1 and SIGUSR2.
+// So that the job is run, and its status given, even if nobody reads the launcher's lines, its
+// files pass `ulimit -f`, or a batch system's warning comes before the job has begun or after its
+// end. Programs that the launcher starts still get those signals.
 void outlive_stray_signals();
 
 }  // namespace lastin

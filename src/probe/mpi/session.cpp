@@ -53,7 +53,9 @@ bool had_no_generation = false;  // On any rank, when they met.
 bool callbacks_go_on = false;
 bool agent_awaits_ranks = false;  // When MPI_Finalize gave up waiting for it.
 bool world_began = false;
-pid_t ended_mpi_session = 0;  // The process that did, and not a child that it forks.
+// The processes that did. A child has copies of these, and may have run no handler of fork().
+pid_t joined_process = 0;
+pid_t ended_mpi_session = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
@@ -173,6 +175,7 @@ void outlast_other_ranks(int status) {
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
+  if (joined_process != getpid()) return;
   const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
   if (stop_recording(how) && is_in_slurm_step()) {
     wait_at_end_of_exit([](int /*status*/) { await_agent(kEndInStepLimitMs); });
@@ -269,6 +272,7 @@ void begin_session() {
     return give_up_agent();
   }
   stage = Stage::joined;
+  joined_process = getpid();
   own_rank = world.rank();
   meetings.prepare(own, end_session);
 
