@@ -1,11 +1,16 @@
-# blocked-python-rank-has-no-line
+# A Python rank that hung in a blocking call had no function
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
-**How it showed.** Its trigger: an mpi4py rank hangs in a blocking call, here `time.sleep`.
-The right rank is named, but its stack is `clock_nanosleep < python3.11+0x5d64b3 < ... < _PyEval_EvalFrameDefault`, with no function or line of the program. The waiting ranks have theirs.
-It showed in every run (4 of 4). `control` hangs at the same place on its core.
+**How it showed.** An mpi4py rank hung in `time.sleep`. It was named, but its stack was `clock_nanosleep < python3.11+0x5d64b3 < ...`, with no function or line of the program.
 
-**Cause,** as read from the code of that commit: src/probe/mpi/python_sampler.cpp:18 gets Python's frames by a pending call, which runs only when the blocking call returns. src/agent/stacks/traces.cpp:187 then has none.
+**Cause.** The main thread told its frames in a pending call, which runs only when the blocking call returns.
 
-**Test.** `test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** Once that thread is blocked 100 ms past its time, the watchdog reads its frames too. It copies each word by `process_vm_readv`, and keeps the result only if the thread's CPU clock has not moved.
+So the probe now decodes line tables and texts itself, for its own thread as well.
+
+**Not built.** Calling Python's functions on the other thread's objects. If that woke and freed them, they would crash or raise an error in the program. A side process would contain only the crash.
+
+**Cost.** Some twenty system calls at each such look, and a second place in the ring of samples.
+
+**Test.** `test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function` in `tests/e2e/test_mpi_hangs.py`. `tests/e2e/test_python_frames.py` holds the reader against Python's own account, and was run with 3.8 to 3.14.

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from bench.mpi.jobs import OPENMPI
+from bench.mpi.jobs import OPENMPI, PROGRAMS
 from conftest import json_lines, wait_until
 from edge_jobs import agent_of, ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
@@ -143,3 +143,9 @@ def test_an_openmp_thread_that_hangs_has_its_function(lastin):
     program = build_plain(lastin.folder / "program", "stuck_worker.c", "-fopenmp")
     start_stalled(lastin, program, "", "auto", ("1", ""))
     wait_until(lambda: "read_tile" in lastin.run("status", status=None).stdout, 60, "its stack")
+
+
+def test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function(lastin):
+    start_stalled(lastin, "/usr/bin/python3", PROGRAMS / "stuck.py", "auto", ("1", ""))
+    wait_until(lambda: "stuck.py:9) < <module>" in lastin.run("status", status=None).stdout, 60,
+               "its line")

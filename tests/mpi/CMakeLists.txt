@@ -12,3 +12,11 @@ if(TARGET mpi::ompi-c)
   target_compile_definitions(mpi_programs PRIVATE _GNU_SOURCE)
   set_target_properties(mpi_programs PROPERTIES UNITY_BUILD OFF)
 endif()
+
+# For tests/e2e/test_python_frames.py. Python has no sanitizer.
+add_library(frame_reader MODULE frame_reader.cpp
+                                ${PROJECT_SOURCE_DIR}/src/probe/mpi/python_frames.cpp)
+target_include_directories(frame_reader PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(frame_reader PRIVATE -fno-sanitize=all)
+target_link_options(frame_reader PRIVATE -fno-sanitize=all)
+target_link_libraries(frame_reader PRIVATE ${CMAKE_DL_LIBS})

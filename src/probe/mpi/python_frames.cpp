@@ -4,15 +4,42 @@
 
 #include <cstdlib>
 
+#include "probe/mpi/python_lines.h"
+#include "timeline/thread_peek.h"
+
 namespace lastin::mpi {
 namespace {
 
 using Address = std::uintptr_t;
 
-template <class Value = Address>
-Value read_at(Address address) {
-  return *reinterpret_cast<const Value*>(address);  // NOLINT(performance-no-int-to-ptr)
-}
+// For the calling thread's frames.
+struct OwnMemory {
+  template <class Value = Address>
+  static Value read(Address address) {
+    return *reinterpret_cast<const Value*>(address);  // NOLINT(performance-no-int-to-ptr)
+  }
+};
+
+// For another's, which may be freed at any time. What is not mapped reads as 0.
+class CopiedMemory {
+ public:
+  template <class Value = Address>
+  Value read(Address address) {
+    const Address offset = address % block_.size();
+    if (address - offset != block_address_) {
+      block_address_ = address - offset;
+      if (timeline::copy_memory(process_, block_address_, block_) != block_.size()) block_ = {};
+    }
+    Value value{};
+    std::memcpy(&value, &block_[offset], std::min(sizeof value, block_.size() - offset));
+    return value;
+  }
+
+ private:
+  pid_t process_ = getpid();
+  Address block_address_ = 0;
+  std::array<char, 512> block_{};
+};
 
 // Offsets in bytes.
 struct Layout {
@@ -22,20 +49,29 @@ struct Layout {
   Address frame_in_c_frame;
   Address code_in_frame;
   Address caller_in_frame;
+  Address instruction_in_frame;
+  Address ascii_head;  // Before the characters of such a text,
+  Address text_head;   // and of any other.
 };
 constexpr long kFirstMinor = 8;
-constexpr std::array<Layout, 4> kLayouts{{{10, 24, false, 0, 32, 24},
-                                          {11, 56, true, 8, 32, 48},
-                                          {12, 56, true, 0, 0, 8},
-                                          {14, 72, false, 0, 0, 8}}};
+constexpr std::array<Layout, 5> kLayouts{{{9, 24, false, 0, 32, 24, 104, 48, 72},
+                                          {10, 24, false, 0, 32, 24, 96, 48, 72},
+                                          {11, 56, true, 8, 32, 48, 56, 48, 72},
+                                          {12, 56, true, 0, 0, 8, 56, 40, 56},
+                                          {14, 72, false, 0, 0, 8, 56, 40, 56}}};
 constexpr Address kObjectBytes = 16;
 constexpr Address kTypeInObject = 8;
+constexpr Address kLengthInObject = 16;
+constexpr Address kBytesHead = 32;
+constexpr Address kStateInText = 32;
 constexpr Address kSizeInType = 32;
 constexpr Address kMembersInType = 240;
-constexpr Address kInstructionInFrame = 56;  // In 3.11.
-constexpr Address kOwnerInFrame = 70;        // In 3.12, whose own entry frames have code too.
+constexpr Address kOwnerInFrame = 70;  // In 3.12, whose own entry frames have code too.
 constexpr char kOwnedByInterpreter = 3;
 constexpr Address kReferenceTags = 3;
+// Freed memory may hold any length, and frames that lead in a circle.
+constexpr Address kMostTableBytes = 16 << 20;
+constexpr std::size_t kMostHiddenFrames = 64;
 
 class Interpreter {
  public:
@@ -45,40 +81,59 @@ class Interpreter {
     const std::string_view text = version();
     // Builds without the lock, or that trace references, have a longer head on each object.
     const auto plain_type = reinterpret_cast<Address>(dlsym(RTLD_DEFAULT, "PyBaseObject_Type"));
-    if (!text.starts_with("3.") || read_at(plain_type + kSizeInType) != kObjectBytes) return;
+    if (!text.starts_with("3.") || OwnMemory::read(plain_type + kSizeInType) != kObjectBytes)
+      return;
     minor_ = std::strtol(text.data() + 2, nullptr, 10);
     const auto* layout = std::ranges::lower_bound(kLayouts, minor_, {}, &Layout::last_minor);
     if (minor_ < kFirstMinor || layout == kLayouts.end()) return;
     name_in_code_ = offset_in_code("co_name");
     file_in_code_ = offset_in_code("co_filename");
-    if (name_in_code_ != 0 && file_in_code_ != 0) layout_ = layout;
+    first_line_in_code_ = offset_in_code("co_firstlineno");
+    lines_in_code_ = offset_in_code(minor_ < 10 ? "co_lnotab" : "co_linetable");
+    if (std::min({name_in_code_, file_in_code_, first_line_in_code_, lines_in_code_}) != 0)
+      layout_ = layout;
   }
 
   [[nodiscard]] bool known() const { return layout_ != nullptr; }
   [[nodiscard]] long minor_version() const { return minor_; }
+  [[nodiscard]] bool runs() const { return known() && running_() != 0; }
+  [[nodiscard]] Address own_thread() const { return runs() ? thread_() : 0; }
 
   // `visit` gets the texts of each frame's function and file, and its line.
-  void each_frame(std::size_t count, auto visit) const {
-    const Address thread = known() && running_() != 0 ? thread_() : 0;
+  void each_frame(auto& memory, Address thread, std::size_t count, auto visit) const {
     if (thread == 0) return;
-    Address frame = read_at(thread + layout_->frame_in_thread);
-    if (layout_->through_c_frame) frame = read_at(frame + layout_->frame_in_c_frame);
-    for (; frame != 0 && count > 0; frame = read_at(frame + layout_->caller_in_frame)) {
-      const Address code = read_at(frame + layout_->code_in_frame) & ~kReferenceTags;
-      if (code == 0 || read_at(code + kTypeInObject) != code_type_) continue;
+    Address frame = memory.read(thread + layout_->frame_in_thread);
+    if (layout_->through_c_frame) frame = memory.read(frame + layout_->frame_in_c_frame);
+    for (std::size_t left = count + kMostHiddenFrames; frame != 0 && count > 0 && left-- > 0;
+         frame = memory.read(frame + layout_->caller_in_frame)) {
+      const Address code = memory.read(frame + layout_->code_in_frame) & ~kReferenceTags;
+      if (code == 0 || memory.read(code + kTypeInObject) != code_type_) continue;
       // The interpreter has frames of its own between the program's.
-      if (minor_ == 12 && read_at<char>(frame + kOwnerInFrame) == kOwnedByInterpreter) continue;
-      const int line = line_of(frame, code);
+      if (minor_ == 12 && memory.template read<char>(frame + kOwnerInFrame) == kOwnedByInterpreter)
+        continue;
+      const int line = line_of(memory, frame, code);
       if (line <= 0) continue;
-      visit(read_at(code + name_in_code_), read_at(code + file_in_code_), line);
+      visit(memory.read(code + name_in_code_), memory.read(code + file_in_code_), line);
       --count;
     }
   }
 
   // Its last `most` characters.
-  void each_character(Address text, long most, auto visit) const {
-    const long length = length_(text);
-    for (long i = std::max(length - most, 0L); i < length; ++i) visit(character_(text, i));
+  void each_character(auto& memory, Address text, Address most, auto visit) const {
+    const Address length = memory.read(text + kLengthInObject);
+    const unsigned state = memory.template read<std::uint8_t>(text + kStateInText);
+    const unsigned width = state >> 2 & 7;
+    const bool is_inline = (state & 0x20) != 0;
+    const bool is_ascii = (state & 0x40) != 0;
+    const Address first = !is_inline ? memory.read(text + layout_->text_head)
+                          : is_ascii ? text + layout_->ascii_head
+                                     : text + layout_->text_head;
+    for (Address i = length - std::min(length, most); i < length; ++i) {
+      const Address at = first + i * width;
+      visit(width == 4   ? memory.template read<char32_t>(at)
+            : width == 2 ? char32_t{memory.template read<char16_t>(at)}
+                         : char32_t{memory.template read<std::uint8_t>(at)});
+    }
   }
 
  private:
@@ -95,42 +150,49 @@ class Interpreter {
       int flags;
       const char* description;
     };
-    const auto* member = read_at<const Member*>(code_type_ + kMembersInType);
+    const auto* member = OwnMemory::read<const Member*>(code_type_ + kMembersInType);
     while (member->name != nullptr && member->name != name) ++member;
     return member->offset;
   }
 
-  [[nodiscard]] int line_of(Address frame, Address code) const {
-    if (minor_ != 11) return minor_ < 11 ? line_of_object_(frame) : line_of_frame_(frame);
-    const Address instructions = code + read_at(code_type_ + kSizeInType);
-    return line_at_(code, static_cast<int>(read_at(frame + kInstructionInFrame) - instructions));
+  [[nodiscard]] int line_of(auto& memory, Address frame, Address code) const {
+    const Address place = frame + layout_->instruction_in_frame;
+    const Address instructions = code + OwnMemory::read(code_type_ + kSizeInType);
+    const long offset = minor_ >= 11 ? static_cast<long>(memory.read(place) - instructions)
+                                     : memory.template read<int>(place) * (minor_ == 10 ? 2L : 1L);
+    const int first_line = memory.template read<int>(code + first_line_in_code_);
+    const Address table = memory.read(code + lines_in_code_);
+    Address next = table + kBytesHead;
+    const Address end = next + std::min(memory.read(table + kLengthInObject), kMostTableBytes);
+    return python_line_at(minor_, offset, first_line, [&] {
+      return next < end ? int{memory.template read<std::uint8_t>(next++)} : kEndOfPythonLines;
+    });
   }
 
   // These only read.
   int (*running_)() = find<int()>("Py_IsInitialized");
   Address (*thread_)() = find<Address()>("PyGILState_GetThisThreadState");
-  int (*line_of_object_)(Address) = find<int(Address)>("PyFrame_GetLineNumber");
-  int (*line_of_frame_)(Address) = find<int(Address)>("PyUnstable_InterpreterFrame_GetLine");
-  int (*line_at_)(Address, int) = find<int(Address, int)>("PyCode_Addr2Line");
-  long (*length_)(Address) = find<long(Address)>("PyUnicode_GetLength");
-  char32_t (*character_)(Address, long) = find<char32_t(Address, long)>("PyUnicode_ReadChar");
   Address code_type_ = reinterpret_cast<Address>(dlsym(RTLD_DEFAULT, "PyCode_Type"));
   long minor_ = 0;
   Address name_in_code_ = 0;
   Address file_in_code_ = 0;
+  Address first_line_in_code_ = 0;
+  Address lines_in_code_ = 0;
   const Layout* layout_ = nullptr;
 };
 
 // The probe is loaded from inside MPI_Init, when Python is there.
 const Interpreter interpreter;  // NOLINT(cert-err58-cpp)
+// As that thread last found it.
+constinit std::atomic<Address> main_thread = 0;  // NOLINT(*-avoid-non-const-global-variables)
 
-constexpr long kMostCharacters = 255;
+constexpr Address kMostCharacters = 255;
 
 // As UTF-8. Python keeps a file name's other bytes as lone surrogates.
-void add_text(timeline::Note& note, Address text) {
+void add_text(timeline::Note& note, auto& memory, Address text) {
   std::array<char, 4 * kMostCharacters> bytes{};
   std::size_t size = 0;
-  interpreter.each_character(text, kMostCharacters, [&](char32_t point) {
+  interpreter.each_character(memory, text, kMostCharacters, [&](char32_t point) {
     if (point < 0x80 || (point >= 0xdc80 && point <= 0xdcff)) {
       bytes[size++] = static_cast<char>(point);
       return;
@@ -142,6 +204,15 @@ void add_text(timeline::Note& note, Address text) {
   note.text({bytes.data(), size});
 }
 
+void add_frames(timeline::Note& note, auto memory, Address thread, std::size_t frames) {
+  interpreter.each_frame(memory, thread, frames, [&](Address function, Address file, int line) {
+    note.fixed(std::uint16_t{0});
+    add_text(note, memory, function);
+    add_text(note, memory, file);
+    note.fixed(std::int32_t{line});
+  });
+}
+
 }  // namespace
 
 bool python_frames_are_known() { return interpreter.known(); }
@@ -150,26 +221,33 @@ long python_minor_version() { return interpreter.minor_version(); }
 
 std::uint64_t python_stack_hash(std::size_t frames) {
   // Code that has been freed leaves its addresses to other code, so the texts' ends count too.
-  constexpr long kHashedCharacters = 16;
+  constexpr Address kHashedCharacters = 16;
   std::uint64_t hash = 0;
-  interpreter.each_frame(frames, [&](Address function, Address file, int line) {
+  OwnMemory memory;
+  const auto add = [&](Address function, Address file, int line) {
     for (const Address text : {function, file}) {
       hash = timeline::mixed(hash, text);
-      interpreter.each_character(text, kHashedCharacters,
+      interpreter.each_character(memory, text, kHashedCharacters,
                                  [&](char32_t point) { hash = 131 * hash + point; });
     }
     hash = timeline::mixed(hash, line);
-  });
+  };
+  interpreter.each_frame(memory, interpreter.own_thread(), frames, add);
   return hash;
 }
 
 void add_python_frames(timeline::Note& site, std::size_t frames) {
-  interpreter.each_frame(frames, [&](Address function, Address file, int line) {
-    site.fixed(std::uint16_t{0});
-    add_text(site, function);
-    add_text(site, file);
-    site.fixed(std::int32_t{line});
-  });
+  note_python_thread();
+  add_frames(site, OwnMemory(), interpreter.own_thread(), frames);
+}
+
+void note_python_thread() {
+  if (interpreter.known() && syscall(SYS_gettid) == getpid())
+    main_thread = interpreter.own_thread();
+}
+
+void add_main_threads_python_frames(timeline::Note& note, std::size_t frames) {
+  if (interpreter.runs()) add_frames(note, CopiedMemory(), main_thread, frames);
 }
 
 }  // namespace lastin::mpi

@@ -4,6 +4,7 @@
 
 #include "probe/mpi/process.h"
 #include "probe/mpi/python_frames.h"
+#include "timeline/thread_peek.h"
 
 namespace lastin::mpi {
 namespace {
@@ -53,16 +54,20 @@ struct SampleRequest {
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
 constinit SampleRequest sample_request;
 
+void add_sample(const timeline::Sample::Header& header, const timeline::Note& frames) {
+  process.segment->watched.samples.add([&](timeline::Sample& sample) {
+    sample.header = header;
+    sample.header.size = static_cast<std::uint32_t>(frames.view().size());
+    std::ranges::copy(frames.view(), sample.bytes.begin());
+  });
+}
+
 int take_python_sample(void* /*unused*/) {
   if (process.recording && sample_request.progress->serial == sample_request.serial) {
     timeline::Note& frames = sample_request.frames;
     frames.clear();
     add_python_frames(frames, kSampledFrames);
-    process.segment->watched.samples.add([&](timeline::Sample& sample) {
-      sample.header = sample_request.header;
-      sample.header.size = static_cast<std::uint32_t>(frames.view().size());
-      std::ranges::copy(frames.view(), sample.bytes.begin());
-    });
+    add_sample(sample_request.header, frames);
   }
   sample_request.pending = false;
   return 0;
@@ -78,6 +83,12 @@ void ask_python_for_sample(const timeline::Sample::Header& header,
   sample_request.progress = &progress;
   sample_request.serial = progress.serial;
   if (python.call_soon(take_python_sample, nullptr) != 0) sample_request.pending = false;
+}
+
+void sample_blocked_python(const timeline::Sample::Header& header, std::uint64_t cpu_ns) {
+  timeline::Note frames;
+  add_main_threads_python_frames(frames, kSampledFrames);
+  if (!frames.view().empty() && timeline::cpu_ns_of(getpid()) == cpu_ns) add_sample(header, frames);
 }
 
 void prompt_python() {

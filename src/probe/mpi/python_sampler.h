@@ -9,5 +9,7 @@ namespace lastin::mpi {
 // main thread is asked to do that at the next, which is still in the function that was late.
 void ask_python_for_sample(const timeline::Sample::Header& header, const watch::Progress& progress);
 void prompt_python();
+// One that is blocked may never get there, so it is read from outside.
+void sample_blocked_python(const timeline::Sample::Header& header, std::uint64_t cpu_ns);
 
 }  // namespace lastin::mpi

@@ -82,9 +82,11 @@ void Thread::prepare() {
   PMPI_Comm_size(MPI_COMM_WORLD, &ranks);
   session_ticks = process.system.ticks();
   const bool python = python_frames_are_known();
+  note_python_thread();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
                          process.system.ticks_per_ms(), ranks,
-                         python ? ask_python_for_sample : nullptr, prompt_python});
+                         python ? ask_python_for_sample : nullptr, prompt_python,
+                         sample_blocked_python});
   guard_signal();
   watch_open_mpis_handlers();
   System::wake_agent();

@@ -32,6 +32,8 @@ constexpr std::uint32_t kOnTimeRoom = 4;
 constexpr std::uint64_t kOverduePeriodNs = 150'000;
 constexpr std::uint64_t kStayInKernelNs = 2'000'000;
 constexpr std::uint64_t kPeriodInKernelNs = 1'000'000;
+// An interpreter that sleeps for less tells its own frames, which is cheaper.
+constexpr std::uint64_t kInterpretersPatienceMs = 100;
 constexpr std::size_t kMostSampledThreads = 512;
 constexpr std::uint64_t kNoStretch = ~std::uint64_t{0};
 
@@ -226,11 +228,15 @@ Blocked sample_if_blocked(std::uint16_t lane) {
 Blocked sample_overdue(std::uint16_t lane, const Progress& progress) {
   const Target own{sampler.setup->shared->threads[lane], lane};
   if (own.thread == 0) return Blocked::no;
-  if (is_interpreted(own))
-    sampler.setup->on_look({sampler.setup->ticks(), 0, lane, false, Sample::Kind::python},
-                           progress);
+  const Sample::Header python{sampler.setup->ticks(), 0, lane, false, Sample::Kind::python};
+  if (is_interpreted(own)) sampler.setup->on_look(python, progress);
+  const bool may_hang =
+      is_interpreted(own) &&
+      python.ticks > progress.due_ticks + kInterpretersPatienceMs * sampler.setup->ticks_per_ms;
+  const std::uint64_t cpu_ns = may_hang ? timeline::cpu_ns_of(own.thread) : 0;
   keep_early_samples(lane);
   const Blocked blocked = take_if_blocked(own);
+  if (blocked != Blocked::no && may_hang) sampler.setup->on_blocked(python, cpu_ns);
   if (blocked == Blocked::no) sample_running(own);
   look_at_workers(own, [](const Target& worker) {
     if (take_if_blocked(worker) == Blocked::no) sample_running(worker);

@@ -16,6 +16,9 @@ struct Setup {
   // is to be sampled, and the second on that thread if it is running, in a signal handler.
   void (*on_look)(const timeline::Sample::Header&, const Progress&) = nullptr;
   void (*on_signal)() = nullptr;
+  // Also on the watchdog, if that thread is blocked long past its time, and so may never answer.
+  // It has not woken for as long as its CPU clock reads `cpu_ns`.
+  void (*on_blocked)(const timeline::Sample::Header&, std::uint64_t cpu_ns) = nullptr;
 };
 
 // Once in a process. The child of a fork has no watchdog, and must set no alarm.
