@@ -39,6 +39,7 @@ struct Sample {
     Kind kind;
     bool on_time;   // The lane was not overdue yet.
     bool on_futex;  // It was blocked until another thread would wake it.
+    bool in_call;   // The lane is in a long call of MPI's, and not in an op.
   };
 
   // What a `blocked` thread waited for.

@@ -21,6 +21,7 @@ struct SourcePlace {
 struct ReturnAddress {
   std::string module;
   std::uint64_t offset = 0;  // From where the module was loaded.
+  bool at_signal = false;    // In a sample: the frames before it are those of a signal's handler.
 };
 
 using Frame = std::variant<ReturnAddress, SourcePlace>;

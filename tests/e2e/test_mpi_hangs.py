@@ -149,3 +149,24 @@ def test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function(lastin):
     start_stalled(lastin, "/usr/bin/python3", PROGRAMS / "stuck.py", "auto", ("1", ""))
     wait_until(lambda: "stuck.py:9) < <module>" in lastin.run("status", status=None).stdout, 60,
                "its line")
+
+
+@pytest.mark.parametrize("how, state", [
+    ("sleep", "blocked"), ("after_waits", "blocked"), ("spin", "running")])
+def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(lastin, how, state):
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c")
+    job = start_stalled(lastin, program, how, "udp", ("1", ""))
+    hung = kill(lastin, job)["hang"]["groups"][0]
+    assert hung["state"] == state and "freeze" in [frame["function"] for frame in hung["stack"]]
+
+
+def test_a_handler_that_a_waiting_rank_enters_later_holds_up_no_job(lastin):
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c")
+    job = start_stalled(lastin, program, "late", "auto", ("2", ""))
+    for rank in ranks_of(job, "program"):
+        if rank.environ()["OMPI_COMM_WORLD_RANK"] != "2":
+            rank.send_signal(signal.SIGUSR1)
+    [before] = status_rows(lastin, "hang")
+    [after] = wait_until(lambda: [row for row in status_rows(lastin, "hang")
+                                  if row["duration_ns"] > 2.5 * before["duration_ns"] + 1e9], 60)
+    assert after["held_up_by"] == "2"

@@ -197,6 +197,20 @@ std::set<JobStall::Wait> waits_of(Rank& rank, const LaneTail& tail, const NodeSe
   return waits;
 }
 
+JobStall::Place place_of(const Trace& trace) {
+  return {trace.kind == timeline::Sample::Kind::blocked ? Doing::blocked : Doing::running,
+          frames_of_trace(trace)};
+}
+
+// A signal's handler has kept the thread from its call since before the job stood still. One that
+// began later, as at a kill, is not why.
+std::optional<Trace> handler_in_call(Rank& rank, const LaneTail& tail, HostView& host,
+                                     const RunClock& clock) {
+  if (!tail.in_call()) return std::nullopt;
+  const Stretch call{clock.at(tail.ticks()), clock.horizon()};
+  return Samples(rank, tail.index(), call, 0, host, clock, true).lasting_handler();
+}
+
 JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
                               const RunClock& clock) {
   const Stretch work{clock.at(tail.ticks()), clock.horizon()};
@@ -210,8 +224,7 @@ JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
       if (!worker.waits_for_team && worker.into_run_ns >= recent_ns) trace = std::move(worker);
     }
   }
-  return {trace->kind == timeline::Sample::Kind::blocked ? Doing::blocked : Doing::running,
-          frames_of_trace(*trace)};
+  return place_of(*trace);
 }
 
 std::vector<LaneTail> tails_of(Rank& rank) {
@@ -281,6 +294,8 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
     place = tail.in_call() ? JobStall::Place{Doing::in_call, tail.stack()}
                            : place_at_work(rank, tail, host, clock);
     if (std::exchange(place.doing, Doing::stopped) == Doing::unsampled) place.stack.clear();
+  } else if (const std::optional<Trace> handler = handler_in_call(rank, tail, host, clock)) {
+    place = place_of(*handler);
   } else if (tail.in_call()) {
     place = {Doing::in_call, tail.stack()};
     waits = waits_of(rank, tail, world);

@@ -75,6 +75,13 @@ bool needs_frame_pointer(Dwfl* session, Dwarf_Addr address) {
           (rule->atom == DW_OP_bregx && rule->number == Sample::kFramePointer));
 }
 
+// The kernel has a signal's handler return there, and no call comes before it.
+bool ends_a_handler(Dwfl* session, Dwarf_Addr address) {
+  bool of_signal = false;
+  dwarf_frame_info(rules_at(session, address).get(), nullptr, nullptr, &of_signal);
+  return of_signal;
+}
+
 constexpr Dwfl_Callbacks kMapped{.find_elf = map_module, .find_debuginfo = no_debug_file};
 
 }  // namespace
@@ -149,6 +156,7 @@ Unwinder::Frames Unwinder::walk(std::optional<std::uint64_t> frame_pointer) {
     Dwarf_Addr address = 0;
     bool interrupted = false;
     if (!dwfl_frame_pc(frame, &address, &interrupted)) return DWARF_CB_ABORT;
+    if (interrupted && found.after_handler == 0) found.after_handler = found.addresses.size();
     // As if the instruction were a call.
     found.addresses.push_back(address + (interrupted ? 1 : 0));
     dwfl_frame_reg(frame, Sample::kStackPointer, &found.stack);
@@ -182,7 +190,10 @@ Unwinder::Frames Unwinder::guess_frame_pointer(Frames known) {
     const std::uint64_t saved = word_at(place).value_or(0);
     const bool likely =
         (saved > place && word_at(saved)) || timeline::is_system_library(callee->module);
-    if (call == Symbols::Call::possible && likely) doubtful.push_back(place);
+    if ((call == Symbols::Call::possible && likely) ||
+        (sample_->header.in_call && ends_a_handler(session_.get(), *word))) {
+      doubtful.push_back(place);
+    }
   }
   doubtful.resize(std::min(doubtful.size(), kMostGuesses));
   for (const std::uint64_t place : doubtful) {
@@ -205,6 +216,7 @@ std::vector<timeline::ReturnAddress> Unwinder::unwind(const Sample& sample) {
   for (const std::uint64_t address : frames.addresses) {
     auto place = locate(address);
     if (!place) break;
+    place->at_signal = !located.empty() && located.size() == frames.after_handler;
     located.push_back(std::move(*place));
   }
   return located;

@@ -25,6 +25,7 @@ class Unwinder {
     std::vector<std::uint64_t> addresses;
     std::uint64_t stack = 0;  // The last one's stack pointer.
     bool whole = false;
+    std::size_t after_handler = 0;  // The first frame that a signal made, if any.
   };
 
   bool read_mappings();

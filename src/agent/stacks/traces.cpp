@@ -47,7 +47,7 @@ std::vector<Label> stack_of(const Trace* trace) {
 }
 
 Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns,
-                 HostView& host, const RunClock& clock)
+                 HostView& host, const RunClock& clock, bool is_call)
     : rank_(rank), host_(host), typical_ns_(typical_ns) {
   const std::uint64_t from = clock.ticks_at(work.from);
   const std::uint64_t to = clock.ticks_at(work.to);
@@ -56,6 +56,7 @@ Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typi
     ring->each([&](std::uint64_t position, const Sample& sample) {
       const Sample::Header header = sample.header;
       if (header.lane != lane || header.ticks <= from || header.ticks >= to) return;
+      if (header.in_call != is_call) return;
       const auto is_copy = [&](const Taken& one) { return one.header.ticks == header.ticks; };
       if (ring == &watched.on_time && std::ranges::any_of(taken_, is_copy)) return;
       // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
@@ -147,6 +148,18 @@ std::optional<Trace> Samples::latest() {
   return std::nullopt;
 }
 
+std::optional<Trace> Samples::lasting_handler() {
+  std::vector<Taken> whole = taken_;
+  std::erase_if(whole, [](const Taken& one) { return one.header.kind == Sample::Kind::none; });
+  if (whole.size() < 2) return std::nullopt;
+  std::vector<Trace> ends;
+  for (const Taken& one : {whole.front(), whole.back()}) {
+    if (one.header.size > 0) add_trace(one, ends);
+    if (ends.empty() || !ends.back().in_handler) return std::nullopt;
+  }
+  return ends.size() == 2 ? std::optional(ends.back()) : std::nullopt;
+}
+
 std::vector<FileSample> Samples::files() const {
   std::vector<FileSample> files;
   for (const Taken& one : taken_) {
@@ -187,6 +200,7 @@ Trace Samples::trace_of(const Taken& one) {
               .on_time = one.header.on_time};
   const std::vector<timeline::ReturnAddress> frames =
       host_.unwind(rank_.id(), one.ring->at(one.position));
+  trace.in_handler = std::ranges::any_of(frames, &timeline::ReturnAddress::at_signal);
   const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
                                             &timeline::ReturnAddress::module);
   if (own == frames.end()) return trace;

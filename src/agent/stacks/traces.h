@@ -18,6 +18,7 @@ struct Trace {
   std::size_t team_frames = 0;  // Own ones that OpenMP called, if it did.
   bool waits_for_team = false;
   bool waits_for_thread = false;  // As in a join, or on a lock.
+  bool in_handler = false;        // Of a signal.
   timeline::Sample::Kind kind{};
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
@@ -34,8 +35,9 @@ std::vector<Label> stack_of(const Trace* trace);
 
 class Samples {
  public:
+  // Of a call, if `work` is one.
   Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns, HostView& host,
-          const RunClock& clock);
+          const RunClock& clock, bool is_call = false);
 
   [[nodiscard]] bool any(timeline::Sample::Kind kind) const;
   // Whether the run was sampled as overdue so far into it, or sooner.
@@ -50,6 +52,8 @@ class Samples {
   std::vector<Trace> on_time_traces(std::size_t least);
   // Of the lane's own thread.
   std::optional<Trace> latest();
+  // The last, if that and an earlier first one both found the thread in a signal's handler.
+  std::optional<Trace> lasting_handler();
   [[nodiscard]] std::vector<FileSample> files() const;
 
  private:

@@ -81,7 +81,7 @@ void Deadline::turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t en
   History& history = histories[stretch];
   const std::uint64_t grace_ticks = kGraceUs * ticks_per_ms_ / 1'000;
   if (stretch % 2 != 0 && runs != 0) {
-    expect(ticks, 0, 0);  // Where a call waits is known.
+    expect(ticks, 0, kLongCallMs * ticks_per_ms_);
   } else if ((runs & kLastTwoRuns) == kLastTwoRuns) {
     const std::uint64_t due_in_ticks = history.long_ticks() + grace_ticks;
     const bool wary = history.wary_runs > 0;

@@ -11,6 +11,10 @@
 
 namespace lastin::watch {
 
+// Where a call waits is known, but one that lasts so long may be held in a signal's handler. Two
+// looks at it must come before the second after which a job stands still.
+inline constexpr std::uint64_t kLongCallMs = 500;
+
 // What the watchdog may read, from its own thread.
 struct Progress {
   static constexpr std::size_t kStretches = 2 * std::size_t{timeline::kMaxIndexes};

@@ -88,6 +88,7 @@ void take_sample(Source& source, std::uint64_t ticks, SampleRing& ring) {
   ring.add([&](Sample& sample) {
     sample.header = {
         ticks, 0, source.target.lane, source.target.worker, Sample::Kind::running, source.on_time};
+    sample.header.in_call = source.target.in_call;
     source.event.take(sample);
   });
 }
@@ -166,7 +167,8 @@ Blocked take_if_blocked(const Target& target) {
                .lane = target.lane,
                .worker = target.worker,
                .kind = Sample::Kind::blocked,
-               .on_futex = halt->call == SYS_futex},
+               .on_futex = halt->call == SYS_futex,
+               .in_call = target.in_call},
               sampler.setup->shared->samples, file);
   return file.path[0] != '\0' ? Blocked::on_file : Blocked::elsewhere;
 }
@@ -242,6 +244,20 @@ Blocked sample_overdue(std::uint16_t lane, const Progress& progress) {
     if (take_if_blocked(worker) == Blocked::no) sample_running(worker);
   });
   return blocked;
+}
+
+bool sample_long_call(std::uint16_t lane, bool is_first) {
+  const Target own{sampler.setup->shared->threads[lane], lane, false, true};
+  if (own.thread == 0) return false;
+  if (take_if_blocked(own) != Blocked::no) return true;
+  // Most calls spin while they wait, and a handler blocks its signal.
+  if (peek_at(own.thread).status().blocked_signals != 0) return ask_perf_event(own), true;
+  if (is_first) return false;
+  sampler.setup->shared->samples.add([&](Sample& empty) {
+    empty.header = {sampler.setup->ticks(), 0, lane, false, Sample::Kind::running};
+    empty.header.in_call = true;
+  });
+  return false;
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.

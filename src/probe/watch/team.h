@@ -12,6 +12,7 @@ struct Target {
   pid_t thread = 0;
   std::uint16_t lane = 0;
   bool worker = false;
+  bool in_call = false;
 };
 
 // Once, before the rest.

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <tuple>
+#include <utility>
 
 #include "base/start.h"
 #include "os/above_standard.h"
@@ -38,6 +39,7 @@ struct Alarm {
   // Of the stretch that was last looked at while on time, and since when it has waited for files.
   std::uint64_t due_ticks = 0;
   std::uint64_t on_file_ticks = 0;
+  std::uint64_t call_due_ticks = 0;  // Of the long call that was last looked at.
 };
 
 struct Watchdog {
@@ -51,9 +53,19 @@ struct Watchdog {
 };
 constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
-// Returns in how long to look again, or 0 for never.
+// These return in how long to look again, or 0 for never.
+std::uint64_t look_at_call(std::uint16_t lane, const Progress& progress) {
+  cancel_signals(lane);
+  const std::uint64_t ms = watchdog.setup.ticks_per_ms;
+  const std::uint64_t now = watchdog.setup.ticks();
+  const std::uint64_t due = progress.due_ticks;
+  if (now + ms < due + kLongCallMs * ms) return due + kLongCallMs * ms - now;
+  const bool is_first = std::exchange(watchdog.by_lane[lane].call_due_ticks, due) != due;
+  return sample_long_call(lane, is_first) ? (now - due) / 2 : 0;
+}
+
 std::uint64_t look(std::uint16_t lane, const Progress& progress) {
-  if (progress.in_call()) return cancel_signals(lane), 0;
+  if (progress.in_call()) return look_at_call(lane, progress);
   const std::uint64_t ms = watchdog.setup.ticks_per_ms;
   const std::uint64_t now = watchdog.setup.ticks();
   const std::uint64_t due = progress.due_ticks;
@@ -109,7 +121,10 @@ void* run_watchdog(void* /*unused*/) {
     if (progress == nullptr || !watchdog.running) continue;
     const std::uint32_t serial = progress->serial;
     const std::uint64_t again_in_ticks = look(lane, *progress);
-    if (again_in_ticks != 0 && progress->serial == serial) set_alarm(lane, again_in_ticks);
+    if (again_in_ticks == 0 || progress->serial != serial) continue;
+    set_alarm(lane, again_in_ticks);
+    // That may have replaced the thread's own alarm for its next stretch.
+    if (progress->serial != serial) set_alarm(lane, kLookEveryMs * watchdog.setup.ticks_per_ms);
   }
   stop_sampler();
   close_threads_files();
