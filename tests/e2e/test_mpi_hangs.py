@@ -8,6 +8,7 @@ from bench.mpi.jobs import OPENMPI, PROGRAMS
 from conftest import json_lines, wait_until
 from edge_jobs import agent_of, ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from perf_sites import site  # noqa: F401
 from test_mpi_harmless import build_plain
 from whole_job import suspended
 
@@ -151,22 +152,26 @@ def test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function(lastin):
                "its line")
 
 
-@pytest.mark.parametrize("how, state", [
-    ("sleep", "blocked"), ("after_waits", "blocked"), ("spin", "running")])
-def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(lastin, how, state):
-    program = build_plain(lastin.folder / "program", "stuck_in_handler.c")
-    job = start_stalled(lastin, program, how, "udp", ("1", ""))
-    hung = kill(lastin, job)["hang"]["groups"][0]
-    assert hung["state"] == state and "freeze" in [frame["function"] for frame in hung["stack"]]
+@pytest.mark.parametrize("site", ["all"], indirect=True)
+@pytest.mark.parametrize("how", ["sleep", "after_waits", "spin"])
+def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(
+        lastin, site, how):  # noqa: F811
+    spins = how == "spin" and site.access != "none"
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", f"-DSPINS={spins:d}")
+    hung = kill(lastin, start_stalled(lastin, program, how, "udp", ("1", "")))["hang"]["groups"][0]
+    assert hung["state"] == ("running" if spins else "blocked")
+    assert "freeze" in [frame["function"] for frame in hung["stack"]]
 
 
-def test_a_handler_that_a_waiting_rank_enters_later_holds_up_no_job(lastin):
-    program = build_plain(lastin.folder / "program", "stuck_in_handler.c")
+def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
+    def hang_of_over(length_ns):
+        return wait_until(lambda: [row for row in status_rows(lastin, "hang")
+                                   if row["duration_ns"] > length_ns], 60, "further looks")[0]
+
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", "-DSPINS=0")
     job = start_stalled(lastin, program, "late", "auto", ("2", ""))
+    before_ns = hang_of_over(1.5e9)["duration_ns"]
     for rank in ranks_of(job, "program"):
         if rank.environ()["OMPI_COMM_WORLD_RANK"] != "2":
             rank.send_signal(signal.SIGUSR1)
-    [before] = status_rows(lastin, "hang")
-    [after] = wait_until(lambda: [row for row in status_rows(lastin, "hang")
-                                  if row["duration_ns"] > 2.5 * before["duration_ns"] + 1e9], 60)
-    assert after["held_up_by"] == "2"
+    assert hang_of_over(2.5 * before_ns + 1e9)["held_up_by"] == "2"

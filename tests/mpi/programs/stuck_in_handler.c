@@ -1,28 +1,27 @@
-/* stuck_in_handler HOW: in step 20, rank 1 enters a signal's handler inside a sum. With `sleep` or
-   `spin` it stays there. With `late`, rank 2 has stayed out of the sum, and only SIGUSR1 from
-   outside sends a rank there. With `after_waits` the sum has been long before. */
+/* stuck_in_handler HOW: in step 20, rank 1 enters a signal's handler inside a sum, and stays there.
+   With `after_waits` the sum has been long before. With `late`, rank 2 stays out of the sum
+   instead, and only SIGUSR1 from outside sends a rank to the handler. */
 #include <mpi.h>
 #include <signal.h>
 #include <string.h>
 #include <unistd.h>
 
-static const char* how;
-static int freezes;
+static double freezes_until; /* If others hold the sum up for long, the next one serves. */
 
 static void freeze(int unused) {
-  while (strcmp(how, "spin") != 0) pause();
+  while (!SPINS) pause();
   for (;;) continue;
 }
 
 /* An operator of the program's own runs inside the call. */
 static void add(void* in, void* out, int* count, MPI_Datatype* type) {
-  if (freezes) raise(SIGUSR1);
+  if (MPI_Wtime() < freezes_until) raise(SIGUSR1);
 }
 
 int main(int argc, char** argv) {
   int rank = 0;
   MPI_Op op;
-  how = argv[1];
+  const char* how = argv[1];
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   signal(SIGUSR1, freeze);
@@ -31,7 +30,7 @@ int main(int argc, char** argv) {
     const int late = !strcmp(how, "late");
     if (rank == 2 && !strcmp(how, "after_waits")) usleep(20000);
     if (step == 20 && rank == 2 && late) sleep(1000);
-    freezes = step == 20 && rank == 1 && !late;
+    freezes_until = step >= 20 && rank == 1 && !late ? MPI_Wtime() + 0.1 : -1;
     MPI_Allreduce(&rank, &(int){0}, 1, MPI_INT, op, MPI_COMM_WORLD);
   }
 }
