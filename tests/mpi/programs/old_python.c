@@ -11,7 +11,11 @@ struct Member {
   int flags;
   const char* description;
 };
-static const struct Member members[] = {{"co_name", 0, 112}, {"co_filename", 0, 104}, {NULL}};
+static const struct Member members[] = {{"co_name", 0, 112},
+                                        {"co_filename", 0, 104},
+                                        {"co_firstlineno", 0, 40},
+                                        {"co_lnotab", 0, 120},
+                                        {NULL}};
 const void* PyCode_Type[32] = {[30] = members};
 size_t PyBaseObject_Type[8] = {[4] = 16};
 volatile struct {
