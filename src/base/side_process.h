@@ -5,7 +5,8 @@
 // shares the caller's memory but has files of its own, and sends no SIGCHLD, so the user's program
 // never hears of it. It may be stopped or killed at any point, so its work must take no lock and
 // must not allocate. It opens and closes files by syscall(), since tools that wrap those calls
-// would take its descriptors for the program's.
+// would take its descriptors for the program's. It waits by syscall() too: killed inside a
+// sanitizer's wrapper, it would leave the caller's thread marked as being there.
 #pragma once
 
 #include <fcntl.h>

@@ -2,7 +2,6 @@
 // it too, so it is all in this header.
 #pragma once
 
-#include <spawn.h>
 #include <sys/resource.h>
 
 #include <array>
@@ -27,6 +26,25 @@ struct Spawned {
   pid_t process = 0;
 };
 
+// As posix_spawnp, for a side process. It may be killed while it waits here, so it cannot use that
+// function, which sanitizers wrap.
+inline void spawn_from_side(const Spawn& order, Spawned& spawned) {
+  struct Child {
+    const Spawn& order;
+    int& error;
+    __attribute__((no_sanitize("address", "thread"))) static int become(void* given) {
+      const Child& own = *static_cast<Child*>(given);
+      execvpe(own.order.words[0], own.order.words, own.order.variables);
+      own.error = errno;
+      return 1;
+    }
+  } child{order, spawned.error};
+  alignas(16) std::array<char, 32 << 10> stack{};
+  spawned.process = __clone(Child::become, stack.data() + stack.size(),
+                            CLONE_VM | CLONE_VFORK | SIGCHLD, &child);
+  if (spawned.process < 0) spawned.error = errno;
+}
+
 // As posix_spawnp. The program starts with the outside signals blocked.
 //
 // Any child that calls exec sends SIGCHLD as it ends, and a wait() of the user's could take it. So
@@ -49,9 +67,10 @@ inline Spawned spawn_unnoticed(const Spawn& order) {
     }
     for (int place = 0; place < count; ++place) syscall(SYS_dup3, copies[place], place, 0);
     close_files_from(count);
-    spawned.error = posix_spawnp(&spawned.process, order.words[0], nullptr, nullptr, order.words,
-                                 order.variables);
+    spawn_from_side(order, spawned);
     constexpr timespec kLook{0, 1'000'000};
+    if (spawned.process > 0 && spawned.error != 0)
+      syscall(SYS_wait4, spawned.process, nullptr, 0, nullptr);
     for (int ms = 0; spawned.error == 0 && ms < order.first_process_ms &&
                      syscall(SYS_wait4, spawned.process, nullptr, WNOHANG, nullptr) == 0;
          ++ms) {

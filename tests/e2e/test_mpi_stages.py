@@ -12,7 +12,8 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, Lastin, wait_until
-from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from mpi_programs import SANITIZER, build, mpirun, sanitizer_options  # noqa: F401
+from test_mpi_harmless import build_plain
 
 FAULTS = BUILD / "bin" / "faults_at_calls"
 LIMIT_S = 120
@@ -60,11 +61,11 @@ def side_by_side(lastin, cases, run):
         return [one for one in pool.map(outcome, range(len(cases)), cases) if one]
 
 
-def start(runner, program, *before, library=OPENMPI):
+def start(runner, program, *before, library=OPENMPI, ranks=2):
     """Open MPI makes its folders for a job side by side only if they are apart."""
     return runner.spawn(
         *before, LASTIN, "mpi", "--store", runner.folder / "store", "--",
-        *mpirun(library, 2, *ELSEWHERE, program),
+        *mpirun(library, ranks, *ELSEWHERE, program),
         env={**os.environ, "OMPI_MCA_orte_tmpdir_base": str(runner.folder),
              "OMPI_MCA_mpi_yield_when_idle": "1", "OMPI_MCA_odls_base_sigkill_timeout": "0"})
 
@@ -76,6 +77,15 @@ def test_a_fault_at_any_call_of_the_start_or_the_end(lastin, build, fault, cases
     failures = side_by_side(lastin, [case.split() for case in cases.split(",")],
                             lambda runner, case: start(runner, program, FAULTS, fault, *case))
     assert not failures, "\n".join(failures)
+
+
+def test_a_sanitized_rank_keeps_its_status_when_a_helpers_start_is_given_up(lastin):
+    """With one rank, nothing ends it before ThreadSanitizer has made its last check."""
+    program = build_plain(lastin.folder / "program", "stages.c",
+                          f"-fsanitize={SANITIZER or 'thread'}")
+    job = start(lastin, program, FAULTS, "hang", "lastin-side", "execve", 1, ranks=1)
+    out, errors = job.communicate(timeout=LIMIT_S)
+    assert (job.returncode, out) == (3, "sum 1\n") and (lastin.folder / "struck").exists(), errors
 
 
 def test_a_helper_that_is_stopped_between_the_programs_calls(lastin, build):  # noqa: F811

@@ -1,6 +1,7 @@
 // Waiting for what other processes do, while MPI starts and ends.
 #pragma once
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -43,7 +44,8 @@ bool wait_until(auto condition, std::int64_t limit_ms) {
   for (Waited waited; !condition();) {
     const std::int64_t waited_us = waited.us();
     if (waited_us / 1'000 >= limit_ms) return false;
-    usleep(static_cast<unsigned>(std::clamp<std::int64_t>(waited_us / 4, 1'000, 250'000)));
+    const timespec pause{0, 1'000 * std::clamp<std::int64_t>(waited_us / 4, 1'000, 250'000)};
+    syscall(SYS_nanosleep, &pause, nullptr);  // Side processes wait here too.
   }
   return true;
 }

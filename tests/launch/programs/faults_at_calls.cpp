@@ -6,6 +6,7 @@
 // `struck` then appears. From then on:
 //
 //   stop      that process is stopped
+//   hang      its call is not answered
 //   silence   no call about a file under a folder named `store` is answered
 //   stale     its calls about such files fail, as with a stale handle. This one spares rank 0.
 //
@@ -131,6 +132,7 @@ struct Fault {
     }
     reply = {made.id, 0, 0, SECCOMP_USER_NOTIF_FLAG_CONTINUE};
     if (touches && kind == "stale" && caller == victim) reply = {made.id, 0, -ESTALE, 0};
+    if (is_chosen && kind == "hang" && caller == victim) return false;
     return !(touches && kind == "silence" && victim != 0);
   }
 };
