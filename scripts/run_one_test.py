@@ -1,9 +1,11 @@
 """Usage: run_one_test.py BUILD_FOLDER NAME COMMAND...
 
 ctest runs each test through this. The test gets a temporary folder of its own, which is kept if it
-fails. A sanitizer's report from any of its processes fails it. The last line says what it took.
+fails. A sanitizer's report from any of its processes fails it. Processes that it leaves behind are
+killed, since they would take a later test's cores. The last line says what it took.
 """
 
+import contextlib
 import ctypes
 import heapq
 import math
@@ -15,6 +17,8 @@ import tempfile
 import time
 from operator import attrgetter
 from pathlib import Path
+
+import psutil
 
 import machine_stalls
 
@@ -29,6 +33,14 @@ def run(command: list[str]) -> int:
     while (ended := os.wait())[0] != test.pid:
         pass
     return os.waitstatus_to_exitcode(ended[1])
+
+
+def kill_orphans(name: str) -> None:
+    for orphan in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if orphan.status() == psutil.STATUS_RUNNING:
+                print(f"Left running by {name}: {orphan.name()}")
+            orphan.kill()
 
 
 def main(build: Path, name: str, command: list[str]) -> bool:
@@ -51,6 +63,7 @@ def main(build: Path, name: str, command: list[str]) -> bool:
     stolen = sum(cores[one].stolen_s - cores_before[one].stolen_s for one in cores) / wall_s
 
     found = [report.read_text(errors="replace") for report in build.glob(f"{reports}.*")]
+    kill_orphans(name)
     passed = status == 0 and not any(found)
     if passed:
         subprocess.run(["chmod", "-fR", "u+rwX", folder])

@@ -88,9 +88,13 @@ class Step:
                 and (op in cause["op"] or not self.delay_is_the_answer))
 
     def cause_is_wrong(self, record: Json) -> bool:
-        """The rank that is charged lost under half of that."""
+        """The rank that is charged lost under half of that. A cause of all ranks sums runs of
+        several, so each of them must have lost half of a run's share, and together half of it."""
         cause = record["cause"]
         if not cause or cause["kind"] == "unknown":
+            return False
+        if (cause["scope"] == "all" and 2 * sum(self.most_lost_ns) >= cause["excess_ns"]
+                and 2 * min(self.most_lost_ns) * cause["runs"] >= cause["excess_ns"]):
             return False
         lost_ns = self.most_lost_ns[cause["node"]] + self.delay_ns * (cause["node"] == self.slow)
         return bool(cause["excess_ns"] > max(2 * lost_ns, LONG_INTERRUPT_NS))

@@ -40,8 +40,8 @@ inline void spawn_from_side(const Spawn& order, Spawned& spawned) {
     }
   } child{order, spawned.error};
   alignas(16) std::array<char, 32 << 10> stack{};
-  spawned.process = __clone(Child::become, stack.data() + stack.size(),
-                            CLONE_VM | CLONE_VFORK | SIGCHLD, &child);
+  spawned.process =
+      __clone(Child::become, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &child);
   if (spawned.process < 0) spawned.error = errno;
 }
 
