@@ -155,7 +155,7 @@ void cut_ends(ExactStretch& stretch, Period bounds, const Source& steps, Span sp
     } else if (counts) {
       stretch.whole.end = at;
     }
-    stretch.touched = {std::min(stretch.touched.from, at), std::max(stretch.touched.end, at + 1)};
+    stretch.touched = stretch.touched.with({at, at + 1});
     for (std::size_t side = 0; side < sides.size(); ++side) {
       const Period part = sides.at(side);
       if (part.length_ns() == 0) continue;

@@ -82,6 +82,11 @@ void keep_like_jobs(Experiment& experiment) {
 
 }  // namespace
 
+std::string ExperimentJob::number_doubt() const {
+  if (!shift_doubt.empty() || !counts_on) return shift_doubt;
+  return "the program does not number its steps, so any that a restart ran again count twice";
+}
+
 std::optional<Range> ExperimentJob::own_part(Range range) const {
   const Span part =
       known.within({range.from.value_or(known.from), range.to ? *range.to + 1 : known.end});
@@ -109,10 +114,10 @@ std::string Experiment::left_out_text() const {
   for (const auto& [selector, why] : left_out)
     text += printable(fmt::format("Run {} is left out: {}.", selector, why)) + '\n';
   const auto doubted =
-      std::ranges::find_if_not(jobs, &std::string::empty, &ExperimentJob::number_doubt);
+      std::ranges::find_if_not(jobs, &std::string::empty, &ExperimentJob::shift_doubt);
   if (doubted != jobs.end()) {
     text += printable(fmt::format("From run {} on, the steps' numbers may change: {}.",
-                                  doubted->selector, doubted->number_doubt)) +
+                                  doubted->selector, doubted->shift_doubt)) +
             '\n';
   }
   return text;
@@ -136,7 +141,7 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
   Experiment experiment{std::string(selector)};
   std::vector<ExperimentJob>& jobs = experiment.jobs;
   std::string earlier_doubt;
-  std::string number_doubt;
+  std::string shift_doubt;
   std::string refusal;  // With its advice.
   LikeSteps like(choice);
   for (const Run& run : runs) {
@@ -147,16 +152,16 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
       const Window window = resolve(source, {});
       if (experiment.doubt.empty()) experiment.doubt = window.doubt;
       if (window.all.empty()) throw NotFound("it has no steps");
-      if (number_doubt.empty() && !jobs.empty())
-        number_doubt = unlike_loops(jobs.back().source, source);
-      jobs.push_back({run.selector, source, window.all, 0, closed, number_doubt});
+      if (shift_doubt.empty() && !jobs.empty())
+        shift_doubt = unlike_loops(jobs.back().source, source);
+      jobs.push_back({run.selector, source, window.all, 0, closed, shift_doubt});
     } catch (const NotFound& lack) {
       refusal = lack.what();
       experiment.left_out.emplace_back(run.selector, refusal.substr(0, refusal.find("; ")));
       if (!closed) experiment.unclosed = run.selector;
     }
-    if (closed || !number_doubt.empty()) continue;
-    number_doubt = fmt::format(
+    if (closed || !shift_doubt.empty()) continue;
+    shift_doubt = fmt::format(
         "run {} may have more steps, since it is still running, or its records broke off",
         run.selector);
   }
@@ -167,12 +172,13 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
   }
   keep_like_jobs(experiment);
   if (experiment.own_numbers) {
-    for (ExperimentJob& job : jobs) job.number_doubt.clear();
+    for (ExperimentJob& job : jobs) job.shift_doubt.clear();
     return experiment;
   }
   if (!earlier_doubt.empty()) throw Unsure(earlier_doubt);
   for (std::size_t i = 1; i < jobs.size(); ++i) {
     const Generation next = jobs[i - 1].known.end;
+    jobs[i].counts_on = true;
     jobs[i].shift = next - jobs[i].known.from;
     jobs[i].known = {next, next + jobs[i].known.size()};
   }

@@ -77,8 +77,8 @@ Listing<Json> experiment_runs(Reader& reader, std::string_view selector, const O
     for (std::span jobs(experiment->jobs); !jobs.empty(); jobs = jobs.subspan(1)) {
       add_to(jobs[0].selector, experiment_job_json(jobs[0], jobs.subspan(1)));
       add_to(jobs[0].selector, {{"own_numbers", experiment->own_numbers}});
-      if (!jobs[0].number_doubt.empty())
-        add_to(jobs[0].selector, {{"number_doubt", jobs[0].number_doubt}});
+      if (!jobs[0].number_doubt().empty())
+        add_to(jobs[0].selector, {{"number_doubt", jobs[0].number_doubt()}});
     }
   } catch (const NotFound& lack) {
     for (Json& row : rows.items) row["left_out"] = lack.what();

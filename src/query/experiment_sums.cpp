@@ -143,7 +143,7 @@ void renumber_step(Json& step, const ExperimentJob& job) {
   step.update(
       {{"generation", own + job.shift}, {"selector", job.selector}, {"run_generation", own}});
   step["barrier"] = job.source.barrier();
-  if (!job.number_doubt.empty()) step.emplace("number_doubt", job.number_doubt);
+  if (!job.number_doubt().empty()) step.emplace("number_doubt", job.number_doubt());
 }
 
 // A job may lack the node, host or op that is asked for. It is a mistake only if all do.

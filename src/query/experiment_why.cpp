@@ -72,7 +72,7 @@ std::string experiment_why_json(std::span<const JobsAnswer> step) {
               {"selector", job->selector},
               {"run_generation", answer.record.generation},
               {"also_in", Json::array()}});
-  if (!job->number_doubt.empty()) all.emplace("number_doubt", job->number_doubt);
+  if (!job->number_doubt().empty()) all.emplace("number_doubt", job->number_doubt());
   for (const auto& [other, its] : step.subspan(1)) {
     all["also_in"].push_back(
         {{"selector", other->selector},
@@ -88,8 +88,10 @@ std::string experiment_why_text(std::span<const JobsAnswer> step, Links links) {
   std::string text = fmt::format("Step {} is {} run {}.\n", own + job->shift,
                                  job->shift == 0 ? "in" : fmt::format("step {} of", own),
                                  printable(job->selector));
-  if (!job->number_doubt.empty())
-    text += printable("That may change: " + job->number_doubt) + ".\n";
+  if (const std::string doubt = job->number_doubt(); !doubt.empty()) {
+    const char* const what = job->shift_doubt.empty() ? "The model's number may be lower" : "That may change";
+    text += printable(fmt::format("{}: {}", what, doubt)) + ".\n";
+  }
   for (const auto& [other, its] : step.subspan(1)) {
     text += fmt::format("It is also in run {}, where it {}.\n", printable(other->selector),
                         its.state == State::saved ? "took " + time_text(its.record.duration_ns)

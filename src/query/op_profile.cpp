@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/exact_stretches.h"
 #include "query/path_rows.h"
 #include "query/profile.h"
 #include "query/standing.h"
@@ -15,15 +16,35 @@ namespace {
 
 constexpr double kRarestHabit = 0.1;
 
+// One step shows no habit, so a range of few is judged with those around it.
+constexpr std::uint64_t kFewestForHabit = 16;
+
+const OpTally* tally_of(const Tallies& tallies, const Label& op) {
+  const auto found = std::ranges::find_if(
+      tallies.ops, [&](const OpTally& one) { return one.kind == CauseKind::op && one.op == op; });
+  return found == tallies.ops.end() || found->blame.steps == 0 ? nullptr : &*found;
+}
+
+SpanSums sums_around(const Source& source, Span settled) {
+  const Generation from{raw(settled.from) - std::min(raw(settled.from), kFewestForHabit)};
+  SpanSums all;
+  for (const ExactStretch& stretch :
+       exact_stretches(source, resolve(source, {from, settled.last() + kFewestForHabit}).settled)) {
+    const SpanSums sums = sum_span(stretch.source, stretch.span, Detail::without_chains);
+    all.steps.merge(sums.steps);
+    all.tallies.merge(sums.tallies);
+  }
+  return all;
+}
+
 // How much of an op's excess as a cause may be what some node usually needs: never the worst
 // delay's, and less of the rest if the op was seldom a cause. But where a node is known to be slow,
 // each of its causes holds that slowness, however seldom jitter lifts it over the threshold.
-double habitual_excess_ns(const Tallies& tallies, const Standing& standing, const PathShare& row,
-                          std::uint64_t saved) {
-  const auto tally = std::ranges::find_if(tallies.ops, [&](const OpTally& one) {
-    return one.kind == CauseKind::op && one.op == row.op;
-  });
-  if (tally == tallies.ops.end() || tally->blame.steps < 2) return 0;
+double habitual_excess_ns(const SpanSums& sums, const Standing& standing, const PathShare& row,
+                          double runs) {
+  const Tallies& tallies = sums.tallies;
+  const OpTally* const tally = tally_of(tallies, row.op);
+  if (tally == nullptr || tally->blame.steps < 2) return 0;
   double slowness_ns = 0;
   for (const StandingExcess& slow : standing.in_all_runs) {
     if (slow.op != row.op) continue;
@@ -33,7 +54,7 @@ double habitual_excess_ns(const Tallies& tallies, const Standing& standing, cons
     slowness_ns += causes * slow.excess_ns / slow.runs;
   }
   const auto steps = static_cast<double>(tally->blame.steps);
-  const double chances = std::min(std::max(row.runs, 1.0), static_cast<double>(saved));
+  const double chances = std::min(std::max(runs, 1.0), static_cast<double>(sums.steps.saved));
   const auto lesser_ns = static_cast<double>(tally->blame.excess_ns - tally->blame.worst.excess_ns);
   // Delays that come to one node after another are no node's habit.
   std::uint64_t most_of_a_node = 0;
@@ -42,6 +63,21 @@ double habitual_excess_ns(const Tallies& tallies, const Standing& standing, cons
   if (static_cast<double>(most_of_a_node) < kRarestHabit * chances) return slowness_ns;
   return std::max(slowness_ns,
                   lesser_ns * steps / (steps - 1) * std::min(2 * steps / chances, 1.0));
+}
+
+// The same for the range's own causes.
+double habitual_part_ns(const SpanSums& own, const std::optional<SpanSums>& around,
+                        const Standing& standing, const PathShare& row) {
+  if (!around) return habitual_excess_ns(own, standing, row, row.runs);
+  const OpTally* const here = tally_of(own.tallies, row.op);
+  const OpTally* const there = tally_of(around->tallies, row.op);
+  if (here == nullptr || there == nullptr) return 0;
+  const auto ratio = [](std::uint64_t part, std::uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(std::max<std::uint64_t>(whole, 1));
+  };
+  const double runs = row.runs * ratio(around->steps.saved, own.steps.saved);
+  return ratio(here->blame.steps, there->blame.steps) *
+         habitual_excess_ns(*around, standing, row, runs);
 }
 
 }  // namespace
@@ -70,6 +106,9 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
   auto [sum, rows, only_caused] = rows_of(path);
   rows.at(PathKind::folded).path_ns += elapsed_ns - rows.path_ns();
 
+  std::optional<SpanSums> around;
+  if (settled.size() < kFewestForHabit && has_causes(sum.tallies))
+    around = sums_around(source, settled);
   Standing standing;
   find_standing(run_totals, {&path, 1},
                 [&](std::size_t, Standing found) { standing = std::move(found); });
@@ -87,7 +126,7 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
       const double caused_part_ns = standing.caused_imbalance_ns[row.op.hash()];
       const double habitual_ns =
           std::min({usual_ns + caused_part_ns, noise_ns,
-                    habitual_excess_ns(sum.tallies, standing, row, sum.steps.saved)});
+                    habitual_part_ns(sum, around, standing, row)});
       noise_ns -= habitual_ns;
       imbalance_ns = std::min(usual_ns + std::min(habitual_ns, caused_part_ns) * (1 - 1 / members),
                               std::max(row.path_ns - noise_ns, 0.0));

@@ -18,10 +18,6 @@ void add_scaled(PathShares& rows, const PathShares& part, double to_ns) {
   }
 }
 
-SpanSums sums_of(const CriticalPath& path) {
-  return path.sums(Detail::without_chains, SummaryPart::cells_and_ops);
-}
-
 PathShares excess_of_causes(const Tallies& tallies) {
   PathShares caused;
   for (const OpTally& tally : tallies.ops) {
@@ -58,7 +54,7 @@ double saved_share(const SpanSums& sums, const PathShares& caused, const PathSha
 }  // namespace
 
 PathRows rows_of(const CriticalPath& path) {
-  PathRows rows{sums_of(path)};
+  PathRows rows{path.sums(Detail::without_chains)};
   const PathShares caused = excess_of_causes(rows.sums.tallies);
   const PathShares rest = rest_of(path);
   const double share = saved_share(rows.sums, caused, rest);
@@ -75,7 +71,7 @@ PathRows rows_of(const CriticalPath& path) {
 }
 
 double saved_share_of(const CriticalPath& path) {
-  const SpanSums sums = sums_of(path);
+  const SpanSums sums = path.sums(Detail::without_chains, SummaryPart::cells_and_ops);
   return saved_share(sums, excess_of_causes(sums.tallies), rest_of(path));
 }
 

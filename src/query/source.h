@@ -67,6 +67,10 @@ struct Span {
   [[nodiscard]] Span within(Span other) const {
     return {std::max(from, other.from), std::min(end, other.end)};
   }
+  // The least that holds both. The other must not be empty.
+  [[nodiscard]] Span with(Span other) const {
+    return empty() ? other : Span{std::min(from, other.from), std::max(end, other.end)};
+  }
 };
 
 enum class Direction : std::uint8_t { forward, back };

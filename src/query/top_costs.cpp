@@ -46,6 +46,7 @@ struct Cost {
   Nanos drift_in_causes_ns = 0;
   Nanos shadow_ns = 0;
   Nanos all_standing_ns = 0;
+  Span also_in;  // Where a lesser standing excess or drift lay, beside the causes of `blame`.
 
   [[nodiscard]] Nanos gain_ns() const { return std::max<Nanos>(lost_ns - shadow_ns, 0); }
 };
@@ -105,7 +106,7 @@ std::string_view pattern(const Cost& cost) {
   if (blame.steps >= kFewestForAlways && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
     return "always";
   const bool one_spell = spread <= 2 * blame.steps && 10 * blame.steps <= saved;
-  return blame.steps == 1 || one_spell ? "one-off" : "recurring";
+  return cost.also_in.empty() && (blame.steps == 1 || one_spell) ? "one-off" : "recurring";
 }
 
 std::string_view usual_pattern(const Cost& cost) {
@@ -133,6 +134,7 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
     row["source"] = text_or_null(who.source);
   }
   const Blame& blame = cost.blame;
+  const Span steps = cost.also_in.with({blame.first, blame.last + 1});
   Json worst = {{"generation", blame.worst_at}};
   worst.update(culprit_json(blame.worst));
   if (cost.drift) {
@@ -147,8 +149,8 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
               {"of_steps", cost.saved},
               {"share", std::min(share, 1.0)},
               {"pattern", cost.usual ? usual_pattern(cost) : pattern(cost)},
-              {"first", blame.first},
-              {"last", blame.last},
+              {"first", steps.from},
+              {"last", steps.last()},
               {"worst", std::move(worst)},
               {"usual", cost.usual},
               {"standing_ns", cost.standing_ns},
@@ -261,6 +263,24 @@ void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
   }
 }
 
+// A row that is mostly causes counts the steps of the rest of its cost too, unless that is a trifle.
+void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
+  constexpr Nanos kTriflePart = 25;
+  if (cost.standing_ns + cost.drift_ns <= cost.lost_ns / kTriflePart) return;
+  std::map<std::uint64_t, double> runs;  // By op.
+  for (const auto& [barrier, excess, kind] : charges) {
+    const bool is_of_causes = excess.spells.empty() && !excess.drift;
+    const Span span = excess.span.within(barrier->span);
+    if (barrier->source != cost.source || span.empty() ||
+        (is_of_causes && excess.excess_ns <= static_cast<double>(known_ns + cost.lost_ns / kTriflePart)))
+      continue;
+    cost.also_in = cost.also_in.with(span);
+    const auto steps = static_cast<std::uint64_t>(runs[excess.op.hash()] += excess.runs);
+    cost.steps = std::max(cost.steps, std::min({steps, cost.also_in.size(), cost.saved}));
+  }
+  if (cost.steps == cost.blame.steps) cost.also_in = {};
+}
+
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   const auto& [barrier, largest, kind] = *std::ranges::max_element(
@@ -280,7 +300,7 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   cost.lost_ns = add_times(cost.lost_ns, sum_ns);
   if (!cost.usual) {
     cost.blame.excess_ns = add_times(cost.blame.excess_ns, sum_ns);
-    return;
+    return count_steps_of_rest(cost, charges, known_ns);
   }
   if (largest.drift && !largest.ended && cost.drift_ns > cost.standing_ns) cost.drift = largest;
   const Span span = largest.span.within(barrier->span);
@@ -490,6 +510,7 @@ Cost restated(Cost cost, const ComponentTimes& home, const Source& steps, Span s
   for (Generation* one : {&cost.blame.worst_at, &cost.blame.first, &cost.blame.last})
     *one = step_of(*one);
   const Cell all = sum_span(steps, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
+  cost.also_in = {};
   cost.source = &steps;
   cost.saved = all.saved;
   cost.total_ns = all.total_ns;

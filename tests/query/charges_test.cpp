@@ -225,6 +225,46 @@ TEST(GeneratedCharges, PausesAndCutsUnderAnyBarriers) {
   });
 }
 
+// Steps of 5 ms, with those delays of `work` in microseconds.
+std::vector<Source> record_lockstep(SimulatedStore& store, int steps, const Json& delays) {
+  Json workload = Json::parse(R"({"nodes": 4, "barriers": {"step": "all"}, "ops": [{"name": "work",
+      "us": 5000, "jitter_us": 100, "arrive": "step", "after": [{"barrier": "step", "lag": 1}]}]})");
+  workload["steps"] = steps;
+  for (const Json& one : delays)
+    workload["delays"].push_back({{"op", "work"}, {"node", one[0]}, {"step", one[1]}, {"us", one[2]}});
+  std::vector<Source> sources;
+  record_workload(workload, store, sources);
+  return sources;
+}
+
+TEST(RowOfMostlyCauses, CountsTheStepsOfItsStandingExcessToo) {
+  SimulatedStore store;
+  const auto sources =
+      record_lockstep(store, 1'500, {{0, {0, 1'499}, 100}, {1, 100, 300'000}, {1, 300, 300'000}});
+  for (const By by : {By::host, By::op}) {
+    const Json row = top(sources, {.by = by}).items.at(0);
+    EXPECT_GT(row["lost_ns"], 700 * kMilli);
+    EXPECT_GT(row["steps"], 1'000) << row;
+    EXPECT_GT(row["last"], 1'400) << row;
+  }
+  const Json node = top(sources, {.by = By::node}).items.at(0);
+  EXPECT_EQ(std::tuple(node["steps"], node["first"], node["last"]), std::tuple(2, 100, 300));
+}
+
+TEST(AlwaysSlowNode, IsImbalanceInARangeOfAnyLengthAndADelayIsNoise) {
+  SimulatedStore store;
+  const auto sources = record_lockstep(store, 2'100, {{3, {0, 2'099}, 4'000}, {3, 110, 50'000}});
+  // The last is read from a summary.
+  for (const auto& [from, steps] :
+       {std::pair(100, 1), {100, 2}, {110, 1}, {100, 20}, {0, 1'024}}) {
+    const Range range{Generation(from), Generation(from + steps - 1)};
+    const Json row = profile_by_op(sources[0], range).items.at(0);
+    const Nanos slack_ns = steps * kMilli / 2;
+    EXPECT_NEAR(row["imbalance_ns"], 3 * kMilli * steps, slack_ns) << row;
+    EXPECT_NEAR(row["noise_ns"], from + steps > 110 ? 50 * kMilli : 0, slack_ns) << row;
+  }
+}
+
 // The marks are anywhere among the calls.
 TEST(GeneratedCharges, DelaysOfRanksAnywhereInTheirSteps) {
   for_seeds(24, [](sim::Random& random, SimulatedStore& store) {

@@ -354,7 +354,8 @@ TEST(Comparison, EndsWithTheDoubtOfItsRows) {
   EXPECT_NE(rows.doubt, "");
 }
 
-Json step_of_chain(std::uint64_t stride, const std::optional<std::string>& note, bool whole) {
+Json step_of_chain(std::uint64_t stride, const std::optional<std::string>& note, bool whole,
+                   std::uint64_t step = 110) {
   MemoryStore first = MemoryStore::of(plain_model(Verb::allreduce, 120, stride));
   mpi_sim::Scenario restart = plain_model(Verb::allreduce, 120, stride);
   for (auto& [call, mark] : restart.marks) mark.step += 120;
@@ -365,7 +366,7 @@ Json step_of_chain(std::uint64_t stride, const std::optional<std::string>& note,
   const auto reader = first.reader(&second);
   const auto open = [&](const std::string& run) { return open_job_barrier(*reader, run, "step"); };
   const Experiment chain = open_experiment(*reader, "leg-*", open).value();
-  return Json::parse(experiment_why_json(experiment_step(chain, Generation{110})));
+  return Json::parse(experiment_why_json(experiment_step(chain, Generation{step})));
 }
 
 TEST(ChainOfJobs, TakesNoJobForWholeThatIsNotClosed) {
@@ -377,6 +378,12 @@ TEST(ChainOfJobs, TakesNoJobForWholeThatIsNotClosed) {
     EXPECT_EQ(marked["selector"], "leg-1");
   }
   EXPECT_FALSE(step_of_chain(0, kJobEnded, true).contains("number_doubt"));
+}
+
+TEST(ChainOfJobs, DoubtsTheUnmarkedStepsOfALaterJobWhichMayBeRepeats) {
+  EXPECT_THAT(step_of_chain(0, kJobEnded, true, 130).value("number_doubt", ""),
+              HasSubstr("a restart ran again"));
+  EXPECT_FALSE(step_of_chain(1, kJobEnded, true, 130).contains("number_doubt"));
 }
 
 }  // namespace
