@@ -81,7 +81,7 @@ Summaries are sums for one barrier, so they cannot tell that two barriers were h
 | Charge only the first barrier that a chain crosses | One late op can reach two barriers and cross neither, and a folded chain forgets its crossings. |
 | The culprit's node marks a delay that a walk has already claimed | A delay in a path's summary is found without asking its node. |
 | Keep each block's largest delays | A node that is always a little slow is then charged twice. |
-| **List each block's delays by node and op id** | Chosen. It is exact. |
+| **List each block's delays by node and op id** | Chosen, until [lost-time-once.md](lost-time-once.md). It missed sums of runs, and pauses. |
 
 A summary with over 2,048 lists none, and the query goes a level down. So a ranking over several barriers takes time by the number of causes,
 and memory by those outside the longest barrier. A ranking of one barrier reads no list.

@@ -230,7 +230,7 @@ void charge_once(std::span<const Source> sources, Range range, const TakeCharged
   const Period period = time_of(sources[main], all, span);
   std::vector<Culprit> culprits;
   for (auto one = charges.begin(); one != charges.end(); ++one) {
-    const bool in_span = span.from <= one->generation && one->generation < span.end;
+    const bool in_span = span.holds(one->generation);
     const Nanos part_ns =
         one->barrier == main ? (in_span ? one->culprit.excess_ns : 0) : one->part_in_ns(period);
     const auto same_record = [&](auto other) {

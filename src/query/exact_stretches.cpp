@@ -50,6 +50,7 @@ std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, s
     });
   };
   Span touched = resolve(steps, {}).settled;
+  const bool follows_set_up = span.from == touched.from;
   if (const auto last = first_saved_after(steps, touched, whole.to_ns - 1))
     touched.end = last->generation + 1;
   const auto first = first_saved_after(steps, touched, whole.from_ns);
@@ -65,6 +66,8 @@ std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, s
   std::vector<Nanos> parts_ns;
   for (std::size_t i = 0; i < causes.size(); ++i) {
     const double excess_ns = std::max(static_cast<double>(causes[i]->excess_ns()), 1.0);
+    if (follows_set_up)
+      listed_ns[i][0] = std::clamp(excess_ns - listed_ns[i][1] - listed_ns[i][2], 0.0, length_ns(0));
     const double in_steps_ns = std::reduce(listed_ns[i].begin(), listed_ns[i].end());
     const double share = listed_ns[i].at(wanted) / std::max(in_steps_ns, excess_ns) +
                          std::max(1 - in_steps_ns / excess_ns, 0.0) * by_chain_ns[i] / excess_ns;
@@ -147,7 +150,7 @@ void cut_ends(ExactStretch& stretch, Period bounds, const Source& steps, Span sp
     const Period whole = time_taken(record);
     const Sides sides = {whole.within({0, bounds.from_ns}), whole.within(bounds),
                          whole.within({bounds.to_ns, kAllTime.to_ns})};
-    const bool counts = own.from <= at && at < own.end;
+    const bool counts = own.holds(at);
     const Nanos inside_ns = sides[kInside].length_ns();
     if ((counts ? whole.length_ns() - inside_ns : inside_ns) < kRoundingNs) return;
     if (at == own.from) {
@@ -159,7 +162,7 @@ void cut_ends(ExactStretch& stretch, Period bounds, const Source& steps, Span sp
     for (std::size_t side = 0; side < sides.size(); ++side) {
       const Period part = sides.at(side);
       if (part.length_ns() == 0) continue;
-      GenerationPart made{record, counts && side == kInside};
+      GenerationPart made{record, counts};
       if (record.cause) cut_causes(made.record, excess_on_side_ns(record, sides, side, steps, span));
       cut_chain(made, part);
       made.record.generation = std::clamp(at, own.from, own.last());

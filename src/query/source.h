@@ -64,6 +64,7 @@ struct Span {
   [[nodiscard]] bool empty() const { return end <= from; }
   [[nodiscard]] std::uint64_t size() const { return empty() ? 0 : end - from; }
   [[nodiscard]] Generation last() const { return Generation{raw(end) - 1}; }
+  [[nodiscard]] bool holds(Generation one) const { return from <= one && one < end; }
   [[nodiscard]] Span within(Span other) const {
     return {std::max(from, other.from), std::min(end, other.end)};
   }

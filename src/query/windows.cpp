@@ -1,6 +1,7 @@
 #include "query/windows.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "query/exact_stretches.h"
@@ -77,6 +78,27 @@ PathShares summarised_shares(const Source& source, Span span, const Tallies& tal
   }
   shares.add_like(sample_waits(source, span), &PathShare::path_ns, rest_ns - shares.path_ns());
   return shares;
+}
+
+// A stored window knows more of the path than the records do. So it still serves if no more than a
+// sliver of it, with no cause, lies outside the steps.
+std::optional<TotalsWindow> without_sliver(std::string_view piece,
+                                           std::span<const GenerationPart> outside) {
+  constexpr double kSliver = 0.01;
+  TotalsWindow window = decode_totals(piece);
+  double outside_ns = 0;
+  for (const GenerationPart& part : outside) {
+    if (!part.counts || !span_in(window).holds(part.record.generation)) continue;
+    if (part.record.cause) return std::nullopt;
+    outside_ns += static_cast<double>(part.record.duration_ns);
+  }
+  const double share = outside_ns / std::max(shares_of(window).path_ns(), 1.0);
+  if (share > kSliver) return std::nullopt;
+  for (PathTotals& row : window.path->rows) {
+    for (Nanos* time_ns : {&row.path_ns, &row.folded_ns})
+      *time_ns -= std::llround(share * static_cast<double>(*time_ns));
+  }
+  return window;
 }
 
 }  // namespace
@@ -203,15 +225,27 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
       found != totals.of_paths_.end()) {
     stored = found->second;
   }
+  std::vector<Span> in_stored;
   for (const Piece& piece : stored) {
     const Span span = span_in(piece.head);
-    if (span.from < settled.from || span.end > settled.end) continue;
+    if (!span_.holds(span.from) || span.end > span_.end) continue;
+    if (whole_.holds(span.from) && span.end <= whole_.end) {
+      inside_.push_back(&piece);
+    } else if (auto window = without_sliver(piece.bytes, stretches[0].outside)) {
+      around_.push_back(std::move(*window));
+      in_stored.push_back(span);
+    } else {
+      continue;
+    }
     fill_in({settled.from, span.from}, stored);
-    inside_.push_back(&piece);
     settled.from = span.end;
   }
   fill_in(settled, stored);
-  for (const GenerationPart& part : stretches[0].parts) add_part(part, stored);
+  for (const GenerationPart& part : stretches[0].parts) {
+    add_sums(part);
+    const auto has_it = [&](Span span) { return part.counts && span.holds(part.record.generation); };
+    if (std::ranges::none_of(in_stored, has_it)) add_window(part, stored);
+  }
   if (stretches[0].outside.empty()) return;
   const ExactStretch outside{.source = source_, .parts = stretches[0].outside};
   outside_.push_back({{&outside, 1}, totals});
@@ -230,7 +264,7 @@ PathShares CriticalPath::shares_like(Span span, std::span<const Piece> stored) {
   return like;
 }
 
-void CriticalPath::add_part(const GenerationPart& part, std::span<const Piece> stored) {
+void CriticalPath::add_window(const GenerationPart& part, std::span<const Piece> stored) {
   const Record& record = part.record;
   const PathShares like = shares_like({record.generation, record.generation + 1}, stored);
   const PathShares::LinkKind mpi_kind = link_kinds(source_, like);
@@ -241,7 +275,10 @@ void CriticalPath::add_part(const GenerationPart& part, std::span<const Piece> s
   shares.add_like(like, &PathShare::folded_ns, folded_ns);
   window.count(record.generation, record.triggered_ns, record.duration_ns);
   around_.push_back(window.take(source_.barrier()));
+}
 
+void CriticalPath::add_sums(const GenerationPart& part) {
+  const Record& record = part.record;
   Tallies tallies;
   tallies.add(record);
   if (part.counts) {

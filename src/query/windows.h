@@ -113,7 +113,8 @@ class CriticalPath {
   CriticalPath(std::span<const ExactStretch> stretches, const RunTotals& totals);
 
   static PathShares shares_like(Span span, std::span<const Piece> stored);
-  void add_part(const GenerationPart& part, std::span<const Piece> stored);
+  void add_sums(const GenerationPart& part);
+  void add_window(const GenerationPart& part, std::span<const Piece> stored);
   void fill_in(Span span, std::span<const Piece> stored);
   void read_records(Span span, const PathShares& like);
 

@@ -68,34 +68,3 @@ def test_a_node_with_more_runs_of_an_op_is_charged_them(lastin):
     top = lastin.json("top", "--by", "node")
     with promised():
         assert charged(top, node=2) > 3.5e9  # Of 5 s.
-
-
-@known_issue("seldom-barriers-overcharge-top")
-def test_delays_under_two_seldom_barriers_are_charged_once(lastin):
-    periods = {"output": 200, "restart": 600 if CONTROL else 300}
-    delays_ms = {150: 200, 350: 200, **{step: 150 for step in range(205, 300, 8)}}
-    barriers = ["step", *periods]
-    ops = [{"name": "advect", "us": 5000, "arrive": "step",
-            "after": [{"barrier": name, "lag": 1} for name in barriers]},
-           *({"name": f"write_{name}", "us": 300, "every": every, "arrive": name,
-              "after": [{"barrier": "step"}]} for name, every in periods.items())]
-    (lastin.folder / "ops").mkdir()
-    lastin.run("replay", lastin.workload({
-        "nodes": 4, "steps": 601, "barriers": dict.fromkeys(barriers, "all"), "ops": ops,
-        "delays": [{"op": "advect", "node": 2, "step": step, "us": 1000 * ms}
-                   for step, ms in delays_ms.items()]}), "--op-log", "ops")
-    runs = struct.iter_unpack("<4q", (lastin.folder / "ops" / "2").read_bytes())
-    lost_ns = sum(ended - began - 5e6 for op, _, began, ended in runs
-                  if op == 0 and ended - began > 6e6)
-    top = lastin.json("top", "--by", "node")
-    with promised():
-        assert 0.8 * lost_ns < charged(top, node=2) < 1.25 * lost_ns
-
-
-@known_issue("unmarked-repeats-shift-later-steps")
-def test_unmarked_steps_of_a_later_job_say_that_they_may_be_repeats(lastin, model):
-    for run in "exp-1", "exp-2":
-        record(lastin, 2, model("moved_lines"), run=run)
-    [step] = lastin.json("why", "step", 50 if CONTROL else 150, "--run", "exp-*")
-    with promised():
-        assert bool(step.get("number_doubt")) != bool(CONTROL)

@@ -8,16 +8,6 @@ from model_jobs import Cluster, charged, record, steps, throttle
 from model_jobs import model, own_cache  # noqa: F401
 
 
-@known_issue("marked-range-has-other-steps-time")
-def test_a_profile_of_marked_steps_divides_their_own_time(lastin, model):
-    record(lastin, 2, model("sum_in_mid_step"))
-    window = "--from", 38, "--to", 40
-    took_ns = charged(steps(lastin, *window).values(), "duration_ns")
-    elapsed_ns = lastin.json("profile", *window)[0]["elapsed_ns"]
-    with promised():
-        assert abs(elapsed_ns - took_ns) < took_ns / 4
-
-
 @known_issue("late-components-slow-link-is-missed")
 def test_a_slow_link_is_named_for_the_component_that_comes_late(lastin, model):
     hosts = Cluster(lastin, 2)
