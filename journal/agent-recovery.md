@@ -73,5 +73,5 @@ An acknowledgement for each window would have been one more message in a healthy
 
 ## What is left
 
-A step with no collective is walked once, so the few that were on their way are dropped. If a keeper, its agent and its standby die at once, that host is lost.
+A step with no collective is walked once, so the few that were on their way are dropped. If a keeper, its agent and its standby die at once, [the ranks bring them back](ranks-restart-helpers.md).
 [agent-overload.md](agent-overload.md) has what happens when agents are too slow.

@@ -4,9 +4,13 @@ Open. Found by a model testing or reading 535f446, or a commit before it, and re
 
 **How it showed.** The keeper, the agent and the standby of the first of two hosts are killed at once. The job goes on, and its later generations are never saved.
 
-**Cause.** Only those three start each other. No rank does (`src/probe/mpi/agent_link.cpp`). See [agent-recovery.md](../agent-recovery.md).
+**Cause.** Only those three started each other.
 
-**Designed, and not built.** The keeper could leave its socket, its redo logs and the timelines' files unread in a message to each rank, where the kernel keeps them at no cost in descriptors. The ranks' watchdogs would see the helpers go, and one would start a keeper that reads the message.
-That keeper would also need all that the first learnt as the ranks met, which is only in its memory. And a job could then not be rid of lastin by killing its processes, which two tests of `tests/e2e/test_mpi_edges.py` do.
+**Mended in part.** [The ranks now start them again](../ranks-restart-helpers.md), and nothing is lost. That also covers a keeper that is killed before it has a standby.
+Three tests in `tests/e2e/test_going_on.py` hold it, from `test_ranks_bring_back_helpers_that_are_killed_at_once` on.
+Two tests of `tests/e2e/test_mpi_edges.py` check what is said when helpers are lost for good. They now remove `lastin-agent` before the kill.
 
-**Test.** `test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.
+**Left.** One of the host's ranks has ended before the helpers are back, and the others go on. Its timeline is then gone. One rank could hold them all, but that takes as many of its descriptors as the host has ranks.
+Nor can ranks bring back a keeper that is killed inside `MPI_Init`, between the agents' meeting and the handing over of its files.
+
+**Test.** `test_recording_goes_on_if_all_helpers_are_killed_after_a_rank_has_ended` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.

@@ -14,6 +14,8 @@ constexpr std::uint32_t kEpochUnit = 4 * kMaxNodes;
 // most of what it reads.
 constexpr int kMostDeathsAtOnce = 10;
 constexpr Nanos kForgivenAfterNs = 5 * kSecond;
+// A lack of memory is over once an agent has lived that long.
+constexpr Nanos kMemoryProvenAfterNs = 60 * kSecond;
 
 }  // namespace
 
@@ -57,6 +59,14 @@ LocalTime RestartPolicy::on_kill(LocalTime now) {
   on_rejoin(next_.epoch.next(Epoch::Cause::death, self_));
   forgiven_at_ = std::max(forgiven_at_.value_or(now), now) + kForgivenAfterNs;
   return std::max(now, *forgiven_at_ - kMostDeathsAtOnce * kForgivenAfterNs);
+}
+
+LocalTime RestartPolicy::on_lack_of_memory(LocalTime now) {
+  const bool recurs = short_of_memory_until_ && now < *short_of_memory_until_;
+  memory_pause_ns_ = recurs ? std::max(2 * memory_pause_ns_, kSecond) : 0;
+  on_rejoin(next_.epoch.next(recurs ? Epoch::Cause::overload : Epoch::Cause::death, self_));
+  short_of_memory_until_ = now + memory_pause_ns_ + kMemoryProvenAfterNs;
+  return now + memory_pause_ns_;
 }
 
 void RestartPolicy::save(RedoLog& log) const {

@@ -77,6 +77,9 @@ class RestartPolicy {
   // In its place, for one that was killed from outside while ranks work. That says nothing of their
   // timelines, so it always has a successor. Gives when that may start.
   LocalTime on_kill(LocalTime now);
+  // The same, if the kernel killed it for lack of memory. Each start presses on the ranks' memory
+  // too, so while that recurs each successor waits twice as long, and skips what is unread.
+  LocalTime on_lack_of_memory(LocalTime now);
   // For the next agent, without the logs.
   [[nodiscard]] const Inheritance& next() const { return next_; }
   // For whoever takes a keeper's place, since no two of a host's agents may have one epoch.
@@ -87,6 +90,8 @@ class RestartPolicy {
   NodeId self_;
   Inheritance next_;
   std::optional<LocalTime> forgiven_at_;  // All deaths so far are, by then.
+  std::optional<LocalTime> short_of_memory_until_;
+  Nanos memory_pause_ns_ = 0;
 };
 
 }  // namespace lastin::agent

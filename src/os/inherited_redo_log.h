@@ -1,8 +1,7 @@
-// A redo log in unnamed files in memory. It lasts as long as the process that made it, whose
-// children write it one after another.
+// Redo logs in one unnamed file in memory. They last as long as any process has that file, and are
+// written by one process after another.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/redo_log.h"
@@ -10,26 +9,48 @@
 
 namespace lastin {
 
-// Each call throws std::system_error if the kernel refuses.
+// Each call of these two classes throws std::system_error if the kernel refuses.
+class RedoFile {
+ public:
+  RedoFile();
+
+  [[nodiscard]] const Fd& descriptor() const { return file_; }
+  // Takes another's in place of its own. Logs that are made in the same order then go on.
+  void inherit(Fd file) { file_ = std::move(file); }
+
+ private:
+  friend class InheritedRedoLog;
+
+  Fd file_;
+  std::uint64_t logs_ = 0;
+};
+
 class InheritedRedoLog final : public RedoLog {
  public:
-  InheritedRedoLog();
+  // The file must outlive this. Each of its logs may have a thread of its own.
+  explicit InheritedRedoLog(RedoFile& file);
 
   [[nodiscard]] std::string contents() const override;
 
  private:
+  struct Region {
+    std::uint64_t at = 0;
+    std::uint64_t room = 0;
+  };
   // Which bytes count. It is written last, and is too short for a kill to tear it.
   struct Head {
-    std::uint64_t file = 0;
+    Region used;
+    Region spare;
     std::uint64_t bytes = 0;
   };
 
-  void append(std::string_view bytes) override { extend(head(), bytes); }
+  void append(std::string_view bytes) override;
   void replace(std::string_view bytes) override;
   [[nodiscard]] Head head() const;
   void extend(Head from, std::string_view bytes);
 
-  std::array<Fd, 2> files_;  // Each begins with room for the head, which the first holds.
+  const Fd& file_;
+  std::uint64_t head_at_;
 };
 
 }  // namespace lastin

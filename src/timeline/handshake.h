@@ -7,11 +7,17 @@
 //   on rank 0: all ranks' offers    ->
 //                                   <- on rank 0: the verdict
 //   on other leaders: the verdict   ->
+//                                   <- on leaders: kHandover, with the files that a keeper needs
 //                                   <- kServing, once the host's helpers have started
 //
 // After that any byte wakes the agent, and the socket closes when either end has gone. An agent
 // that has ended its work in good order sends a zero byte last. While it waits for other ranks'
 // work, it repeats kServing to those that have finalized.
+//
+// If the socket closes with no last word, all helpers were killed, and the ranks return:
+//
+//   Hello, with the segment and those files ->
+//                                   <- kServing once all have, or else kGivenUp
 #pragma once
 
 #include <sched.h>
@@ -19,6 +25,8 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <cstring>
+#include <span>
 #include <string_view>
 
 #include "timeline/format.h"
@@ -37,12 +45,15 @@ inline constexpr int kListenerDescriptor = 3;
 // And a pipe that closes when the process that started it, whose standard error it has, is gone.
 inline constexpr int kStarterDescriptor = 4;
 inline constexpr char kServing = 1;
+inline constexpr char kHandover = 2;
+inline constexpr char kGivenUp = 3;  // A last word: no keeper can go on with this host.
 
 struct Hello {
   std::uint32_t version = kVersion;
   std::uint32_t rank = 0;
   std::uint32_t ranks = 0;
   std::uint32_t one_machine = 0;  // All ranks of the job share a loopback interface.
+  std::uint64_t returning = 0;    // How many do, if its helpers were killed.
   cpu_set_t cores{};              // Its own, and its launcher's.
 };
 
@@ -51,6 +62,7 @@ struct Welcome {
   std::uint16_t counter = 0;  // Ticks are the processor's counter, and else the raw clock.
   std::uint16_t able = 0;
   std::uint32_t leader = 0;  // The host's lowest rank.
+  std::uint64_t ranks_here = 0;
 };
 
 // Each of these is false if the peer has gone, or the socket's time limit has passed.
@@ -80,13 +92,46 @@ inline bool send_message(int socket, std::string_view message) {
   return send_all(socket, &size, sizeof size) && send_all(socket, message.data(), size);
 }
 
-// For sendmsg and recvmsg: a Hello, and room for one file.
-struct HelloPacket {
-  Hello hello;
-  iovec part{&hello, sizeof hello};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr header{nullptr, 0, &part, 1, control.data(), control.size(), 0};
+// Descriptors, and then -1.
+using Files = std::array<int, 4>;
+inline constexpr Files kNoFiles{-1, -1, -1, -1};
+
+// As send, without a signal.
+inline ssize_t send_with_files(int socket, const void* bytes, std::size_t size,
+                               const Files& files) {
+  const std::size_t used = std::span(files.begin(), std::ranges::find(files, -1)).size_bytes();
+  iovec part{const_cast<void*>(bytes), size};  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof files)> control{};
+  const msghdr header{nullptr, 0, &part, 1, control.data(), CMSG_SPACE(used), 0};
+  cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+  *rights = {CMSG_LEN(used), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), files.data(), used);
+  return sendmsg(socket, &header, MSG_NOSIGNAL);
+}
+
+struct Received {
+  ssize_t size = 0;
+  pid_t sender = 0;  // With SO_PASSCRED, as this process's namespace has it.
+  Files files = kNoFiles;
 };
+
+// As recv.
+inline Received receive_with_files(int socket, void* bytes, std::size_t size, int flags) {
+  iovec part{bytes, size};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_SPACE(sizeof(Files))> room{};
+  msghdr header{nullptr, 0, &part, 1, room.data(), room.size(), 0};
+  Received got{recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC)};
+  for (cmsghdr* one = got.size > 0 ? CMSG_FIRSTHDR(&header) : nullptr; one != nullptr;
+       one = CMSG_NXTHDR(&header, one)) {
+    if (one->cmsg_type == SCM_CREDENTIALS) {
+      std::memcpy(&got.sender, CMSG_DATA(one) + offsetof(ucred, pid), sizeof got.sender);
+    } else if (one->cmsg_type == SCM_RIGHTS) {
+      std::memcpy(got.files.data(), CMSG_DATA(one),
+                  std::min<std::size_t>(one->cmsg_len - CMSG_LEN(0), sizeof got.files));
+    }
+  }
+  return got;
+}
 
 // No user, and no process, if it is not known.
 inline ucred peer_of_socket(int socket) {

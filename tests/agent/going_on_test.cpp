@@ -108,5 +108,26 @@ TEST(GoingOn, AnAgentThatIsKilledAgainAndAgainIsStartedLaterButNeverGivenUp) {
   EXPECT_EQ(policy.on_kill(now + 5 * kSecond), now + 5 * kSecond);
 }
 
+TEST(GoingOn, AnAgentThatKeepsRunningOutOfMemoryIsStartedEverMoreSeldom) {
+  using agent::Epoch;
+  agent::RestartPolicy policy(NodeId{2});
+  const auto costs_nothing_at = [&](LocalTime now) {
+    return policy.on_lack_of_memory(now) == now &&
+           policy.next().epoch.cause() == Epoch::Cause::death;
+  };
+  EXPECT_TRUE(costs_nothing_at({}));
+  LocalTime start;
+  int starts = 0;
+  for (; start.ns < 86'400 * kSecond; ++starts) {
+    const Epoch before = policy.next().epoch;
+    start = policy.on_lack_of_memory(start + 7 * kSecond);
+    EXPECT_TRUE(policy.next().epoch.is_after(before));
+    EXPECT_EQ(policy.next().epoch.cause(), Epoch::Cause::overload);
+    EXPECT_EQ(policy.next().duty, agent::Duty::record);
+  }
+  EXPECT_EQ(starts, 17);
+  EXPECT_TRUE(costs_nothing_at(start + 61 * kSecond));
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

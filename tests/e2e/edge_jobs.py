@@ -1,17 +1,30 @@
 """Jobs of tests/mpi/programs/edges.c, and their processes."""
 
 import contextlib
+import shutil
 
 import psutil
 import pytest
 
 from bench.mpi.jobs import OPENMPI
-from conftest import wait_until
+from conftest import BUILD, LASTIN, wait_until
+from live_run import is_gone, kill_all
+from whole_job import suspended
 
 
 @pytest.fixture
 def edges(build):
     return lambda library=OPENMPI: build(library, "edges.c")
+
+
+def open_mpi_prefix(lastin, name="prefix"):
+    """An installation of the test's own."""
+    prefix = lastin.folder / name
+    libraries = (BUILD / "lib").glob("liblastin-*mpi.so*")
+    for file in (LASTIN, BUILD / "lib" / "lastin-agent", *libraries):
+        (prefix / file.parent.name).mkdir(parents=True, exist_ok=True)
+        shutil.copy(file, prefix / file.parent.name)
+    return prefix
 
 
 def ranks_of(launcher, program="edges"):
@@ -53,6 +66,16 @@ def standby_of(keeper, but=None):
                     if child.name() == "lastin-standby" and child != but]
 
     return wait_until(find, what="the keeper's standby")[0]
+
+
+def kill_helpers(rank, spared=()):
+    """All at once, and those of their own that are not `spared`."""
+    keeper = agent_of(rank).parent()
+    standby_of(keeper)
+    helpers = [keeper, *(one for one in keeper.children() if one.name() not in spared)]
+    with suspended(helpers):
+        kill_all(helpers)
+    wait_until(lambda: all(map(is_gone, helpers)))
 
 
 def wait_for_saved(lastin, count):

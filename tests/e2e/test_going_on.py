@@ -1,15 +1,18 @@
 """MPI jobs whose recording goes on, or that still end, after many or early faults of helpers."""
 
 import os
+import time
 
 import psutil
 
 from bench.mpi.jobs import OPENMPI
-from conftest import wait_until
-from edge_jobs import agent_of, edges, rank_process, ranks_of, wait_for_saved  # noqa: F401
+from conftest import BUILD, wait_until
+from edge_jobs import (  # noqa: F401
+    agent_of, edges, kill_helpers, rank_process, ranks_of, wait_for_saved)
 from live_run import is_gone, kill_all
-from model_jobs import Cluster, model, processes_on  # noqa: F401
-from mpi_programs import build, mpirun, sanitizer_options, saved  # noqa: F401
+from model_jobs import Cluster, model, processes_on, steps  # noqa: F401
+from mpi_programs import build, each_library, mpirun, sanitizer_options, saved  # noqa: F401
+from standing import Collectors
 from test_mpi_harmless import build_plain
 from whole_job import suspended
 
@@ -35,6 +38,55 @@ def test_an_agent_that_is_killed_again_and_again_costs_nothing(lastin, edges):
     (lastin.folder / "go").touch()
     assert job.wait(timeout=60) == 0
     assert len(saved(lastin)) == 40
+
+
+def assert_ended_whole(lastin, generations, *store):
+    [run] = lastin.json("runs", *store)
+    assert (run["state"], run["saved"], run["dropped"]) == ("ended", generations, 0), run
+
+
+@each_library
+def test_ranks_bring_back_helpers_that_are_killed_at_once(lastin, edges, library):
+    """The last time, they go straight on to MPI_Finalize."""
+    job = lastin.start("mpi", "--", *mpirun(library, 3, edges(library), "hang"))
+    wait_for_saved(lastin, 20)
+    rank = ranks_of(job)[0]
+    for _ in range(2):
+        kill_helpers(rank)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert_ended_whole(lastin, 40)
+    assert "recording has stopped" not in job.stderr.read()
+
+
+def test_a_new_keeper_waits_for_a_stopped_rank_and_leaves_no_false_note(lastin, edges):
+    store = Collectors(lastin).start().ready().flags
+    job = lastin.spawn(*mpirun(
+        OPENMPI, 2, "env", f"LD_PRELOAD={BUILD}/lib/liblastin-mpi.so",
+        f"LASTIN_COLLECTORS={store[1]}", f"LASTIN_KEY_FILE={store[3]}", edges(), "hang"))
+    wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
+    lowest = rank_process(job, 0)
+    with suspended([lowest]):
+        kill_helpers(lowest, spared=["lastin-note"])
+        time.sleep(4.5)  # Longer than it waits in a job that is ending.
+    agent_of(lowest)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert_ended_whole(lastin, 40, *store)
+
+
+def test_a_host_whose_helpers_are_all_killed_loses_no_step(lastin, model):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start(model("gated_steps", "-DLIBRARY_SPINS"), "sum")
+    wait_for_saved(lastin, 60)
+    kill_helpers(next(one for one in processes_on(hosts[0])
+                      if one.info["name"].startswith("gated_steps")))
+    (lastin.folder / "go").touch()
+    job.finish()
+    [last] = [int(line.split()[1]) for line in job.lines() if line.startswith("last ")]
+    assert len(saved(lastin)) == last
+    assert list(steps(lastin)) == list(range(1, last + 1))
+    assert lastin.json("runs")[0]["state"] == "ended"
 
 
 def test_a_stopped_keeper_is_continued_before_communicators_are_overwritten(lastin, edges):

@@ -14,7 +14,7 @@ import pytest
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
 from edge_jobs import (  # noqa: F401
-    agent_of, edges, rank_process, ranks_of, standby_of, wait_for_saved)
+    agent_of, edges, open_mpi_prefix, rank_process, ranks_of, standby_of, wait_for_saved)
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 from standing import Collectors
@@ -217,8 +217,11 @@ def test_any_one_of_a_keeper_its_agent_and_its_standby_brings_back_the_rest(last
 
 @pytest.mark.fault
 def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
-    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    """And the ranks cannot start another."""
+    prefix = open_mpi_prefix(lastin)
+    job = lastin.spawn(prefix / "bin" / "lastin", "mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
+    (prefix / "lib" / "lastin-agent").unlink()
     agent = agent_of(rank_process(job, 1))
     kill_together(standby_of(agent.parent()), agent.parent(), agent)
     (lastin.folder / "go").touch()
@@ -461,13 +464,16 @@ def test_preloaded_without_settings(lastin, edges):
 @pytest.mark.parametrize("transport", ["auto", "udp"])
 @pytest.mark.fault
 def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edges, transport):
-    """With an agent for each rank, all that rank 0 started is killed, as if its host were lost."""
+    """With an agent for each rank, all that rank 0 started is killed, as if its host were lost.
+    The ranks cannot start another keeper."""
     store = Collectors(lastin).start().ready().flags
+    prefix = open_mpi_prefix(lastin)
     job = lastin.spawn(*mpirun(
-        OPENMPI, 2, "env", f"LD_PRELOAD={BUILD}/lib/liblastin-mpi.so",
+        OPENMPI, 2, "env", f"LD_PRELOAD={prefix}/lib/liblastin-mpi.so",
         f"LASTIN_COLLECTORS={store[1]}", f"LASTIN_KEY_FILE={store[3]}",
         f"LASTIN_TRANSPORT={transport}", edges(), "endless"))
     wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
+    (prefix / "lib" / "lastin-agent").unlink()
     agent = agent_of(rank_process(job, 0))
     keeper = agent.parent()
     standby = standby_of(keeper)
@@ -484,11 +490,7 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
 
 
 def test_another_library_than_the_one_built_for(lastin, edges):
-    prefix = lastin.folder / "only open mpi"
-    libraries = (BUILD / "lib").glob("liblastin-*mpi.so*")
-    for file in (LASTIN, BUILD / "lib" / "lastin-agent", *libraries):
-        (prefix / file.parent.name).mkdir(parents=True, exist_ok=True)
-        shutil.copy(file, prefix / file.parent.name)
+    prefix = open_mpi_prefix(lastin, "only open mpi")
     job = lastin.spawn(prefix / "bin" / "lastin", "mpi", "--",
                        *mpirun(MPICH, 2, edges(MPICH), "steps"))
     errors = job.communicate(timeout=60)[1]

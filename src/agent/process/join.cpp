@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "agent/process/handover.h"
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/key.h"
@@ -27,22 +28,43 @@ std::string receive_message(const Fd& socket) {
 }
 
 AttachedRank greet(Fd socket) {
-  timeline::HelloPacket packet;
-  const ssize_t got = recvmsg(socket.get(), &packet.header, MSG_WAITALL | MSG_CMSG_CLOEXEC);
-  const cmsghdr* const control = CMSG_FIRSTHDR(&packet.header);
-  if (got == 0) throw Abandoned{};
-  if (got != sizeof packet.hello || packet.hello.version != timeline::kVersion ||
-      control == nullptr) {
+  timeline::Hello hello;
+  const timeline::Received got =
+      timeline::receive_with_files(socket.get(), &hello, sizeof hello, MSG_WAITALL);
+  if (got.size == 0) throw Abandoned{};
+  if (got.size != sizeof hello || hello.version != timeline::kVersion || got.files[0] < 0) {
     throw BadInput("a rank's probe is of another version than lastin-agent");
   }
-  int descriptor = -1;
-  std::memcpy(&descriptor, CMSG_DATA(control), sizeof descriptor);
-  const Fd file(descriptor);
+  const Fd file(got.files[0]);
   void* const memory =
       mmap(nullptr, sizeof(timeline::Segment), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   checked(memory != MAP_FAILED ? 0 : -1, "cannot map a rank's timeline");
   madvise(memory, sizeof(timeline::Segment), MADV_DONTFORK);
-  return {packet.hello, std::move(socket), static_cast<timeline::Segment*>(memory)};
+  return {hello, std::move(socket), static_cast<timeline::Segment*>(memory),
+          std::vector<Fd>(got.files.begin() + 1, got.files.end())};
+}
+
+void greet_waiting(const Fd& listener, std::vector<AttachedRank>& ranks) {
+  while (Fd socket{accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
+    if (timeline::peer_is_own_user(socket.get(), geteuid()))
+      ranks.push_back(greet(std::move(socket)));
+  }
+}
+
+// The others have seen the same end, but may be stopped. One that has ended has taken its timeline
+// along, so the wait is short once the job is ending.
+void await_returning(const Fd& listener, std::vector<AttachedRank>& ranks) {
+  constexpr int kLookMs = 100;
+  constexpr int kLooks = 30;
+  const auto is_ending = [](const AttachedRank& rank) {
+    return rank.segment->finalizing != 0 || has_ended(rank);
+  };
+  for (int looks = 0; ranks.size() < ranks.front().hello.returning;) {
+    if (std::ranges::any_of(ranks, is_ending)) ++looks;
+    if (looks == kLooks) tell_ranks(ranks, timeline::kGivenUp), throw Abandoned{};
+    if (pollfd more{listener.get(), POLLIN, 0}; poll(&more, 1, kLookMs) > 0) looks = 0;
+    greet_waiting(listener, ranks);
+  }
 }
 
 // A rank speaks again only when all ranks of the job have connected.
@@ -54,13 +76,16 @@ std::vector<AttachedRank> accept_ranks(const Fd& listener) {
     // The rank that started this process connects at once, if it lives.
     if (poll(sources.data(), sources.size(), ranks.empty() ? 30'000 : -1) <= 0) throw Abandoned{};
     const bool all_connected = sources[1].revents != 0;
-    while (Fd socket{accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
-      if (timeline::peer_is_own_user(socket.get(), geteuid()))
-        ranks.push_back(greet(std::move(socket)));
-    }
-    if (all_connected) break;
+    greet_waiting(listener, ranks);
+    const bool returning = !ranks.empty() && ranks.front().hello.returning != 0;
+    if (returning) await_returning(listener, ranks);
+    if (all_connected || returning) break;
   }
   std::ranges::sort(ranks, {}, [](const AttachedRank& rank) { return rank.hello.rank; });
+  return ranks;
+}
+
+void take_settings(const std::vector<AttachedRank>& ranks) {
   for (const AttachedRank& rank : ranks) {
     std::istringstream settings(receive_message(rank.socket));
     for (std::string name, value; &rank == ranks.data() && std::getline(settings, name, '=') &&
@@ -68,7 +93,6 @@ std::vector<AttachedRank> accept_ranks(const Fd& listener) {
       setenv(name.c_str(), value.c_str(), 1);
     }
   }
-  return ranks;
 }
 
 // The ranks carry these messages by MPI. Each rank is a party, and offers its agent's address.
@@ -77,7 +101,7 @@ class ThroughRanks final : public Parties {
   ThroughRanks(const std::vector<AttachedRank>& ranks, const TickClock& ticks)
       : ranks_(ranks),
         self_{"rank", ranks.front().hello.rank, ranks.front().hello.ranks},
-        welcome_{ticks.ticks_per_ms(), ticks.is_counter(), 0, self_.index} {}
+        welcome_{ticks.ticks_per_ms(), ticks.is_counter(), 0, self_.index, ranks.size()} {}
 
   [[nodiscard]] const Party& self() const override { return self_; }
 
@@ -159,13 +183,59 @@ std::vector<NodeId> agents_at(const std::vector<sockaddr_in>& addresses) {
   return agent_of;
 }
 
+// In the order of hand_over().
+enum HandedBack : std::uint8_t { kRedoFile, kSocket, kLifeline };
+
+Joined go_on(Joined joined, RedoFile& redo, const RedoLog& saved) {
+  AttachedRank& lowest = joined.ranks.front();
+  try {
+    if (!lowest.handed_back.at(kSocket)) throw Abandoned{};
+    redo.inherit(std::move(lowest.handed_back.at(kRedoFile)));
+    Handover handover =
+        restore_handover(saved, NodeId{lowest.hello.rank}, lowest.hello.one_machine != 0);
+    joined.membership = std::move(handover.membership);
+    joined.origin = handover.origin;
+  } catch (...) {
+    tell_ranks(joined.ranks, timeline::kGivenUp);
+    throw;
+  }
+  joined.membership.socket = lowest.handed_back.at(kSocket).release();
+  joined.lifeline = std::move(lowest.handed_back.at(kLifeline));
+  joined.agent_of = agents_at(joined.membership.addresses);
+  joined.job = hold_job_open();
+  take_cores(joined.ranks);
+  tell_ranks(joined.ranks, timeline::kServing);
+  return joined;
+}
+
 }  // namespace
 
-std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
+bool has_ended(const AttachedRank& rank) {
+  pollfd socket{rank.socket.get(), POLLRDHUP, 0};
+  const timeline::Ending ending = rank.segment->ending;
+  return (ending != timeline::Ending::running && ending != timeline::Ending::in_callbacks) ||
+         poll(&socket, 1, 0) > 0;
+}
+
+void tell_ranks(const std::vector<AttachedRank>& ranks, char word) {
+  for (const AttachedRank& rank : ranks)
+    send(rank.socket.get(), &word, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+void hand_over(const Joined& joined, const RedoFile& redo, const Fd& lifeline) {
+  timeline::send_with_files(joined.ranks.front().socket.get(), &timeline::kHandover, 1,
+                            {redo.descriptor().get(), joined.membership.socket, lifeline.get(), -1});
+}
+
+std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo,
+                               RedoLog& handover) try {
+  const HostView::Reading origin = machine.read_clocks();
   checked(fcntl(listener.get(), F_SETFL, O_NONBLOCK), "lastin-agent is started by a rank");
-  Joined joined{.ranks = accept_ranks(listener)};
+  Joined joined{.ranks = accept_ranks(listener), .origin = origin};
+  if (joined.has_returned()) return go_on(std::move(joined), redo, handover);
+  take_settings(joined.ranks);
   joined.job = hold_job_open();
-  ThroughRanks parties(joined.ranks, ticks);
+  ThroughRanks parties(joined.ranks, machine.ticks());
   Membership& own = joined.membership;
   std::string problem;
   std::optional<JobCollectors>& collectors = joined.collectors;
@@ -197,6 +267,7 @@ std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
     return std::nullopt;
   }
   joined.agent_of = agents_at(own.addresses);
+  save_handover({own, origin}, handover);
   return joined;
 } catch (const Abandoned&) {
   return std::nullopt;

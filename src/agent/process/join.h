@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "agent/agent.h"
-#include "clock/ticks.h"
+#include "agent/process/machine.h"
 #include "job/job_collectors.h"
 #include "os/fd.h"
 #include "timeline/handshake.h"
@@ -16,7 +16,11 @@ struct AttachedRank {
   timeline::Hello hello;
   Fd socket;
   timeline::Segment* segment = nullptr;  // Mapped until the process ends.
+  std::vector<Fd> handed_back;           // By the lowest, if it returns.
 };
+
+// Or it has told its agent that it records no more.
+bool has_ended(const AttachedRank& rank);
 
 struct Joined {
   Membership membership;
@@ -25,9 +29,19 @@ struct Joined {
   std::optional<JobCollectors> collectors;  // Started. Nobody passes their messages on yet.
   Fd job;                                   // Keeps a launcher's collectors running,
   Fd lifeline;                              // and this those that this host runs for the job.
+  HostView::Reading origin;                 // Before any rank wrote.
+
+  // All helpers of this host were killed, and its ranks have started this keeper.
+  [[nodiscard]] bool has_returned() const { return ranks.front().hello.returning != 0; }
 };
 
 // Empty if the job is not to be recorded, of which its user has then been told.
-std::optional<Joined> join_job(Fd listener, const TickClock& ticks);
+// If the ranks return, `redo` becomes the file that they have kept. `handover` is one of its logs.
+std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo, RedoLog& handover);
+
+// Gives the lowest rank what a later keeper needs, before any agent has started. That holds the
+// `lifeline` too, if there is one, and so hands it back.
+void hand_over(const Joined& joined, const RedoFile& redo, const Fd& lifeline);
+void tell_ranks(const std::vector<AttachedRank>& ranks, char word);
 
 }  // namespace lastin::agent

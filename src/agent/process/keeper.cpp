@@ -1,11 +1,11 @@
 #include "agent/process/keeper.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "os/pipe.h"
@@ -18,13 +18,6 @@ namespace {
 constexpr std::chrono::milliseconds kBetweenLooks{100};
 // That leaves a successor time to be heard before the other hosts give up on it.
 constexpr int kLooksAtStoppedAgent = 8;
-
-bool has_ended(const AttachedRank& rank) {
-  pollfd socket{rank.socket.get(), POLLRDHUP, 0};
-  const timeline::Ending ending = rank.segment->ending;
-  return (ending != timeline::Ending::running && ending != timeline::Ending::in_callbacks) ||
-         poll(&socket, 1, 0) > 0;
-}
 
 // It has no room for more that is unread, and went on changing its communicators meanwhile.
 bool may_overwrite_changes(const AttachedRank& rank) {
@@ -85,6 +78,16 @@ int await_end(pid_t agent, const std::vector<AttachedRank>& ranks, HostView& vie
   }
 }
 
+// By the kernel, on this whole machine. It counts one before the victim dies.
+std::uint64_t count_kills_for_memory() {
+  std::ifstream counters("/proc/vmstat");
+  std::uint64_t count = 0;
+  for (std::string name; counters >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
 // A host that is short of memory or of processes may well have killed the last agent too.
 pid_t fork_when_possible(const std::vector<AttachedRank>& ranks) {
   while (true) {
@@ -96,9 +99,10 @@ pid_t fork_when_possible(const std::vector<AttachedRank>& ranks) {
 
 }  // namespace
 
-Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain main)
+Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, RedoFile& redo, AgentMain main)
     : ranks_(ranks),
       view_(view),
+      redo_(redo),
       main_(std::move(main)),
       self_{ranks.front().hello.rank},
       policy_(self_) {
@@ -112,29 +116,34 @@ void Keeper::run() {
   Standby& standby = standby_.emplace([this] { take_over(); });
   while (true) {
     policy_.save(restarts_);
+    const std::uint64_t kills_for_memory = count_kills_for_memory();
     const pid_t agent = fork_when_possible(ranks_);
     if (agent == 0) be_agent();
     standby.post();
     const int status = await_end(agent, ranks_, view_, standby);
     if (status == 0) leave(0);
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-    on_end(signal != 0 ? "died of signal " + std::to_string(signal) : "failed", signal == SIGKILL);
+    const End end = signal != SIGKILL                             ? End::own
+                    : count_kills_for_memory() > kills_for_memory ? End::out_of_memory
+                                                                  : End::killed;
+    on_end(signal != 0 ? "died of signal " + std::to_string(signal) : "failed", end);
   }
 }
 
 void Keeper::take_over() {
   prctl(PR_SET_NAME, kKeeperProcessName);
   policy_.restore(restarts_);
-  on_end("died with its keeper", true);
+  on_end("died with its keeper", End::killed);
   run();
 }
 
-void Keeper::on_end(const std::string& how, bool killed) {
+void Keeper::on_end(const std::string& how, End end) {
   if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
     policy_.on_rejoin(wanted);
-  } else if (killed && policy_.next().duty == Duty::record &&
+  } else if (end != End::own && policy_.next().duty == Duty::record &&
              !std::ranges::all_of(ranks_, has_ended)) {
-    const LocalTime start_at = policy_.on_kill(raw_now());
+    const LocalTime start_at =
+        end == End::killed ? policy_.on_kill(raw_now()) : policy_.on_lack_of_memory(raw_now());
     say_of(self_, how + ", and is started again");
     while (raw_now() < start_at && std::ranges::none_of(ranks_, has_ended))
       std::this_thread::sleep_for(kBetweenLooks);
@@ -146,7 +155,8 @@ void Keeper::on_end(const std::string& how, bool killed) {
 }
 
 void Keeper::leave(int status) const {
-  standby_.value().end();
+  if (status != 0) tell_ranks(ranks_, timeline::kGivenUp);
+  if (standby_) standby_->end();
   _exit(status);
 }
 

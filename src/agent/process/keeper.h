@@ -1,7 +1,8 @@
 // The process that meets a host's ranks stays as their keeper. It holds all that must outlive an
 // agent: the ranks' segments and sockets, the agent's address, the collectors' lifeline and the
 // redo logs. It forks the agent, sleeps until that has ended, and only then forks a successor, so a
-// log never has two authors. Of a keeper, its agent and its standby, any one brings back the rest.
+// log never has two authors. Of a keeper, its agent and its standby, any one brings back the rest,
+// and failing that the ranks do (timeline/handshake.h).
 #pragma once
 
 #include <functional>
@@ -21,12 +22,14 @@ class Keeper {
   // Runs in a child, and returns at the run's end. The log is for its writer.
   using AgentMain = std::function<void(Keeper&, const Inheritance&, RedoLog& sealed)>;
 
-  // `ranks` and `view` must outlive this.
-  Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain main);
+  // `ranks`, `view` and `redo` must outlive this.
+  Keeper(const std::vector<AttachedRank>& ranks, HostView& view, RedoFile& redo, AgentMain main);
 
   // Ends the process once an agent has seen the run to its end, or all have died. The process must
   // have only this thread.
   [[noreturn]] void run();
+  // The same, after a keeper and its agent that have both died.
+  [[noreturn]] void take_over();
 
   // These two are for the agent's process.
 
@@ -37,31 +40,33 @@ class Keeper {
   [[noreturn]] void rejoin(Epoch epoch, const std::function<void()>& end_threads);
 
  private:
+  enum class End : std::uint8_t { own, killed, out_of_memory };
+
   [[noreturn]] void be_agent();
-  [[noreturn]] void take_over();
   // Decides on the next agent, or ends the process.
-  void on_end(const std::string& how, bool killed);
+  void on_end(const std::string& how, End end);
   [[noreturn]] void leave(int status) const;
 
   const std::vector<AttachedRank>& ranks_;
   HostView& view_;
+  RedoFile& redo_;
   AgentMain main_;
   NodeId self_;
   RestartPolicy policy_;
   Fd from_agent_;
   Fd to_keeper_;
   std::optional<Standby> standby_;
-  InheritedRedoLog restarts_;
-  InheritedRedoLog communicators_;
-  InheritedRedoLog barriers_;
-  InheritedRedoLog names_;
-  InheritedRedoLog marks_;
-  InheritedRedoLog clock_;
-  InheritedRedoLog totals_;
-  InheritedRedoLog naming_order_;
-  InheritedRedoLog timed_calls_;
-  InheritedRedoLog ends_;
-  InheritedRedoLog sealed_;
+  InheritedRedoLog restarts_{redo_};
+  InheritedRedoLog communicators_{redo_};
+  InheritedRedoLog barriers_{redo_};
+  InheritedRedoLog names_{redo_};
+  InheritedRedoLog marks_{redo_};
+  InheritedRedoLog clock_{redo_};
+  InheritedRedoLog totals_{redo_};
+  InheritedRedoLog naming_order_{redo_};
+  InheritedRedoLog timed_calls_{redo_};
+  InheritedRedoLog ends_{redo_};
+  InheritedRedoLog sealed_{redo_};
 };
 
 }  // namespace lastin::agent

@@ -15,6 +15,8 @@ class KnownPlaces {
  public:
   using Places = std::vector<timeline::SourcePlace>;
 
+  explicit KnownPlaces(RedoFile& file) : redo_(file) {}
+
   // The reference stays valid.
   const Places& find(const timeline::ReturnAddress& address,
                      const std::function<Places()>& look_up);

@@ -16,10 +16,14 @@ void let_go_of_standard_error() { dup2(STDOUT_FILENO, STDERR_FILENO); }
 
 }  // namespace
 
-LostWriterNote::LostWriterNote(const Membership& own) {
+LostWriterNote::LostWriterNote(const Membership& own, const Fd& inherited) {
   if (!variable(kJobDirVariable).empty()) return;
   own_ = own;
   if (own.self != NodeId{0}) return;
+  if (inherited) {
+    lifeline_ = Fd(checked(fcntl(inherited.get(), F_DUPFD_CLOEXEC, 0), "fcntl"));
+    return;
+  }
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);

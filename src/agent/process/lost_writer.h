@@ -14,8 +14,11 @@ class LostWriterNote {
  public:
   // On that agent's keeper, it forks a process that leaves the note if both die before dismiss().
   // So there must be no other thread yet.
-  explicit LostWriterNote(const Membership& own);
+  // A keeper that follows killed ones has `inherited` the lifeline of that process.
+  LostWriterNote(const Membership& own, const Fd& inherited);
 
+  // Nothing unless this keeper has such a process. It waits while anyone holds this.
+  [[nodiscard]] const Fd& lifeline() const { return lifeline_; }
   void dismiss() const;
   // For an agent that has given that one up, whose whole host may be gone. It waits for the
   // collectors for as long as for a node, so let the ranks go first.

@@ -11,6 +11,8 @@ namespace lastin::agent {
 
 class Machine final : public HostView {
  public:
+  explicit Machine(RedoFile& redo) : places_(redo) {}
+
   [[nodiscard]] const TickClock& ticks() const { return ticks_; }
   struct Helpers {
     std::vector<std::string> collectors;  // As HOST:PORT.

@@ -148,7 +148,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
 void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& sealed,
                Keeper& keeper, const LostWriterNote& note) {
   timeline::ask_for_short_slices(timeline::kHelperSliceNs);
-  joined.collectors->pass_on_messages();
+  if (joined.collectors) joined.collectors->pass_on_messages();
   const auto layout = std::make_shared<Layout>(joined.membership.run, config.fan_in,
                                                agents_among(*config.agent_of));
   ReachCheck reach(joined.membership.addresses, raw_now());
@@ -198,16 +198,20 @@ void run() {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   mallopt(M_TRIM_THRESHOLD, 2 << 20);
   TurnLog::publish();
-  Machine machine;
-  const HostView::Reading origin = machine.read_clocks();
-  std::optional<Joined> joined = join_job(Fd(timeline::kListenerDescriptor), machine.ticks());
+  RedoFile redo;
+  InheritedRedoLog handover(redo);
+  Machine machine(redo);
+  std::optional<Joined> joined = join_job(Fd(timeline::kListenerDescriptor), machine, redo, handover);
   if (!joined) return;
-  const LostWriterNote note(joined->membership);
+  const LostWriterNote note(joined->membership, joined->lifeline);
+  // A job has either a launcher, which may leave it its own collectors, or that note.
+  if (!joined->has_returned())
+    hand_over(*joined, redo, joined->lifeline ? joined->lifeline : note.lifeline());
   machine.find_own_processes({joined->membership.settings.collectors, joined->ranks.size() == 1});
 
   AgentConfig config{.agent_of = std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)),
                      .fan_in = joined->membership.settings.fan_in,
-                     .origin = origin};
+                     .origin = joined->origin};
   std::map<std::uint64_t, bool> may_mark;  // By build.
   for (const AttachedRank& rank : joined->ranks) {
     const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
@@ -217,10 +221,13 @@ void run() {
     program.may_mark = may_mark[program.build];
     config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, std::move(program)});
   }
-  Keeper(joined->ranks, machine, [&](Keeper& keeper, const Inheritance& own, RedoLog& sealed) {
-    config.inheritance = own;
-    run_agent(*joined, machine, config, sealed, keeper, note);
-  }).run();
+  Keeper keeper(joined->ranks, machine, redo,
+                [&](Keeper& self, const Inheritance& own, RedoLog& sealed) {
+                  config.inheritance = own;
+                  run_agent(*joined, machine, config, sealed, self, note);
+                });
+  if (joined->has_returned()) keeper.take_over();
+  keeper.run();
 }
 
 }  // namespace

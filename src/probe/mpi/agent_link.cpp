@@ -22,8 +22,10 @@
 #include "base/spawn.h"
 #include "job/launchers.h"
 #include "os/above_standard.h"
+#include "probe/mpi/held_file.h"
 #include "probe/mpi/hydra_job.h"
 #include "probe/mpi/wait_until.h"
+#include "probe/watch/kept_file.h"
 #include "timeline/thread_peek.h"
 
 namespace lastin::mpi {
@@ -44,12 +46,23 @@ constexpr std::int64_t kItsWordHoldsMs = 2'000;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
-ino_t agent_inode = 0;
-pid_t agent_process = 0;  // Its keeper. Zero if this process cannot see it.
+// A new keeper's socket takes the number of the one before, while other threads may be using it.
+constinit std::atomic<ino_t> agent_inode = 0;
+constinit std::atomic<ino_t> former_inode = 0;
+constinit std::atomic<pid_t> agent_process = 0;  // Its keeper. Zero if this process cannot see it.
 pid_t first_agent = 0;
 pid_t started_keeper = 0;  // By this process.
 int patience_ms = 0;
 bool fell_silent = false;
+constinit HeldFile starters_pipe;
+
+// For a new keeper: where it listens, what it is told, and the segment's file and the handover's.
+std::uint64_t agent_name = 0;
+constinit timeline::Hello own_hello;
+constinit std::array<HeldFile, timeline::kNoFiles.size()> held_files;
+// While another thread uses those or the socket, detach() leaves their closing to it.
+constinit std::atomic<pid_t> files_user = 0;
+constexpr pid_t kDetached = -1;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 ino_t inode_of(int file) {
@@ -57,7 +70,33 @@ ino_t inode_of(int file) {
   return fstat(file, &status) == 0 ? status.st_ino : 0;
 }
 // A program may close all its files, and get the same number for another.
-bool connected() { return agent >= 0 && inode_of(agent) == agent_inode; }
+bool connected() {
+  const ino_t inode = agent >= 0 ? inode_of(agent) : 0;
+  return inode != 0 && (inode == agent_inode || inode == former_inode);
+}
+
+void close_files() {
+  if (connected()) close(agent);
+  agent = -1;
+  std::ranges::for_each(held_files, &HeldFile::close);
+}
+
+// Calls `use` unless the process has detached.
+void with_files(auto use) {
+  if (pid_t none = 0; !files_user.compare_exchange_strong(none, getpid())) return;
+  use();
+  if (pid_t own = getpid(); !files_user.compare_exchange_strong(own, 0)) close_files();
+}
+
+// All or none, as the program can spare them.
+void hold_for_new_keeper(std::size_t place, std::span<const int> files) {
+  for (const int file : files) held_files[place++].hold(file);
+  const auto is_spare = [](const HeldFile& held) {
+    return held.get() < 0 || watch::leaves_enough_descriptors(held.get());
+  };
+  if (!std::ranges::all_of(held_files, is_spare))
+    std::ranges::for_each(held_files, &HeldFile::close);
+}
 
 // With a zero after it. Empty if the file cannot be read.
 std::array<char, 64> start_of(const char* path) {
@@ -121,9 +160,10 @@ int make_segment() {
 
 // The agent lies beside the probe.
 bool start_agent(int listener) {
-  std::array<int, 2> lifeline{};  // This process keeps its end for good.
+  std::array<int, 2> lifeline{};
   if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
   for (int& end : lifeline) end = above_standard(end);
+  starters_pipe.hold(lifeline[1]);
   Dl_info own{};
   dladdr(&agent, &own);
   const std::string_view probe = own.dli_fname;
@@ -132,7 +172,7 @@ bool start_agent(int listener) {
                 probe.data(), timeline::kAgentProgram);
 
   std::size_t count = 0;
-  while (environ[count] != nullptr) ++count;
+  while (environ != nullptr && environ[count] != nullptr) ++count;
   const Buffer<char*> variables(count);
   std::copy_if(environ, environ + variables.span().size(), variables.data(),
                [](std::string_view entry) {
@@ -182,18 +222,10 @@ bool receive_bytes(void* bytes, std::size_t size) {
   return transfer(recv, POLLIN, static_cast<char*>(bytes), size);
 }
 
-// Waits for the agent's next message. The kernel gives its sender in this process's namespace.
-pid_t next_sender() {
-  char first = 0;
-  iovec part{&first, sizeof first};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
-  msghdr header{nullptr, 0, &part, 1, control.data(), control.size(), 0};
-  if (!await_socket(POLLIN) || recvmsg(agent, &header, MSG_PEEK) <= 0 ||
-      CMSG_FIRSTHDR(&header) == nullptr)
-    return 0;
-  ucred sender{};
-  std::memcpy(&sender, CMSG_DATA(CMSG_FIRSTHDR(&header)), sizeof sender);
-  return sender.pid;
+// Waits for the agent's next message.
+timeline::Received receive_byte(char& byte, int flags) {
+  if (!await_socket(POLLIN)) return {};
+  return timeline::receive_with_files(agent, &byte, 1, flags | MSG_DONTWAIT);
 }
 
 // Whether there were any.
@@ -206,13 +238,18 @@ bool take_serving_bytes() {
   return any;
 }
 
+void signal_helpers(int signal) {
+  if (const pid_t group = agent_process; group > 1) killpg(group, signal);
+}
+
 bool is_held(pid_t helper) {
   const char state = timeline::ThreadPeek(helper, helper).status().state;
   return state == 'T' || state == 't' || state == 'D';
 }
 
-// The name is abstract, so it belongs to one network namespace and leaves nothing behind.
-bool connect_to_agent(std::uint64_t host) {
+// The name is abstract, so it belongs to one network namespace and leaves nothing behind. Gives a
+// socket, or -1.
+int call_agent(std::uint64_t host) {
   sockaddr_un address{AF_UNIX, {}};
   std::snprintf(&address.sun_path[1], sizeof address.sun_path - 1, "lastin-%016llx",
                 static_cast<unsigned long long>(host));
@@ -222,18 +259,43 @@ bool connect_to_agent(std::uint64_t host) {
                           ? listen(listener, SOMAXCONN) == 0 && start_agent(listener)
                           : errno == EADDRINUSE;
   close(listener);
-  if (!served) return false;
+  if (!served) return -1;
 
-  agent = above_standard(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  agent_inode = inode_of(agent);
+  const int link = above_standard(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   // The rank that won the name may not be listening yet.
   int tries = 0;
-  while (connect(agent, name, sizeof address) != 0 && ++tries < kConnectTries) usleep(1'000);
+  while (connect(link, name, sizeof address) != 0 && ++tries < kConnectTries) usleep(1'000);
   const int on = 1;
-  setsockopt(agent, SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
-  if (tries < kConnectTries && timeline::peer_is_own_user(agent, geteuid())) return true;
-  detach();
-  return false;
+  setsockopt(link, SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
+  if (tries < kConnectTries && timeline::peer_is_own_user(link, geteuid())) return link;
+  close(link);
+  return -1;
+}
+
+bool connect_to_agent(std::uint64_t host) {
+  agent = call_agent(agent_name = host);
+  former_inode = agent_inode = inode_of(agent);
+  return agent >= 0;
+}
+
+bool say_hello(int link, const timeline::Files& files) {
+  return timeline::send_with_files(link, &own_hello, sizeof own_hello, files) == sizeof own_hello;
+}
+
+// A socket that has been greeted on is never closed, since its agent would take the rank for ended.
+bool greet_new_keeper() {
+  timeline::Files files{};
+  std::ranges::transform(held_files, files.begin(), &HeldFile::get);
+  const int link = files[0] >= 0 && connected() ? call_agent(agent_name) : -1;
+  const bool greeted = link >= 0 && say_hello(link, files);
+  if (greeted) {
+    agent_process = 0;
+    former_inode = agent_inode.load();
+    agent_inode = inode_of(link);
+    dup3(link, agent, O_CLOEXEC);
+  }
+  close(link);
+  return greeted;
 }
 
 }  // namespace
@@ -314,15 +376,11 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
             hello.rank / most_ranks_of_an_agent());
   const bool alone = std::string_view(setting("LASTIN_TRANSPORT")) == "udp";
   bool attached = (!alone && connect_to_agent(host)) || connect_to_agent(mixed(host, hello.rank));
-  if (attached) {
-    timeline::HelloPacket packet{hello};
-    cmsghdr* const control = CMSG_FIRSTHDR(&packet.header);
-    *control = {CMSG_LEN(sizeof segment), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
-    // One that has gone is noticed when it gives no welcome.
-    attached = sendmsg(agent, &packet.header, MSG_NOSIGNAL) == sizeof hello || agent_has_gone();
-  }
-  close(segment);
+  own_hello = hello;
+  // One that has gone is noticed when it gives no welcome.
+  attached = attached && (say_hello(agent, {segment, -1, -1, -1}) || agent_has_gone());
+  files_user = 0;
+  hold_for_new_keeper(0, {&segment, 1});
   return attached ? nullptr : "cannot start lastin-agent, which lies beside the preloaded library";
 }
 
@@ -352,7 +410,7 @@ void send_settings(const HostAddresses& other_host) {
 }
 
 Buffer<char> receive_from_agent() {
-  if (agent_process == 0) agent_process = next_sender();
+  if (char first = 0; agent_process == 0) agent_process = receive_byte(first, MSG_PEEK).sender;
   std::uint32_t size = 0;
   if (!receive_bytes(&size, sizeof size)) return Buffer<char>(0);
   Buffer<char> message(size);
@@ -360,10 +418,42 @@ Buffer<char> receive_from_agent() {
   return message;
 }
 
-void await_agents_start() {
-  first_agent = next_sender();
-  char serving = 0;
-  recv(agent, &serving, 1, MSG_DONTWAIT);
+void await_agents_start(std::uint64_t ranks_here) {
+  own_hello.returning = ranks_here;
+  char word = 0;
+  timeline::Received got = receive_byte(word, 0);
+  if (word == timeline::kHandover) {
+    hold_for_new_keeper(1, std::span(got.files).first(held_files.size() - 1));
+    got = receive_byte(word, 0);
+  }
+  first_agent = got.sender;
+}
+
+int agent_socket() { return agent; }
+
+bool helpers_were_killed() {
+  std::array<char, 256> words{};
+  if (!agent_has_gone()) return false;
+  const ssize_t size = recv(agent, words.data(), words.size(), MSG_DONTWAIT | MSG_PEEK);
+  return size <= 0 || words[size - 1] == timeline::kServing;
+}
+
+bool return_to_new_keeper() {
+  bool taken = false;
+  with_files([&] {
+    if (!greet_new_keeper()) return;
+    char word = 0;
+    pollfd answer{agent, POLLIN, 0};
+    while (files_user != kDetached && poll(&answer, 1, kBetweenLooksMs) <= 0) continue;
+    if (!connected() || recv(agent, &word, 1, MSG_DONTWAIT | MSG_PEEK) <= 0) return;
+    taken = word == timeline::kServing;
+    if (taken) agent_process = timeline::receive_with_files(agent, &word, 1, MSG_DONTWAIT).sender;
+  });
+  return taken;
+}
+
+void release_handover() {
+  with_files([] { std::ranges::for_each(held_files, &HeldFile::close); });
 }
 
 AgentEnd await_agent(int limit_ms) {
@@ -383,20 +473,21 @@ AgentEnd await_agent(int limit_ms) {
     held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
     const bool due =
         ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
-    if (due && agent_process > 1) killpg(agent_process, SIGCONT);
+    if (due) signal_helpers(SIGCONT);
   }
   if (closing.revents == 0)
     return waited.ms() < awaits_until_ms ? AgentEnd::awaits_ranks : AgentEnd::hung;
   take_serving_bytes();
   char last = 0;
-  return recv(agent, &last, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
+  const bool said_so = recv(agent, &last, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && last == 0;
+  return said_so ? AgentEnd::orderly : AgentEnd::died;
 }
 
 void continue_agent() {
   const Uncancelled meanwhile;
   const int saved = errno;
   // While their socket is open, the number is still their group's.
-  if (agent_process > 1 && connected() && !agent_has_gone()) killpg(agent_process, SIGCONT);
+  if (connected() && !agent_has_gone()) signal_helpers(SIGCONT);
   errno = saved;
 }
 
@@ -423,12 +514,12 @@ bool agent_is_held() { return is_held(agent_process); }
 
 void kill_agent() {
   // Keepers and agents are one group. While their socket is open, the number is still its own.
-  if (agent_process > 1 && await_agent(0) == AgentEnd::hung) killpg(agent_process, SIGKILL);
+  if (await_agent(0) == AgentEnd::hung) signal_helpers(SIGKILL);
 }
 
 void give_up_agent() {
   // While its socket is open, the number is still its own. At first it leads no group.
-  const pid_t keeper = agent_process != 0 ? agent_process : started_keeper;
+  const pid_t keeper = agent_process != 0 ? agent_process.load() : started_keeper;
   if (fell_silent && keeper > 1 && await_agent(0) == AgentEnd::hung) {
     kill(keeper, SIGKILL);
     killpg(keeper, SIGKILL);
@@ -438,8 +529,8 @@ void give_up_agent() {
 
 void detach() {
   const Uncancelled meanwhile;
-  if (connected()) close(agent);
-  agent = -1;
+  // That thread is not in the child of a fork.
+  if (files_user.exchange(kDetached) != getpid()) close_files();
 }
 
 }  // namespace lastin::mpi

@@ -24,7 +24,7 @@ const char* attach(std::uint64_t job, timeline::Hello hello);
 bool send_to_agent(std::string_view message);
 void send_settings(const HostAddresses& other_host);
 Buffer<char> receive_from_agent();
-void await_agents_start();
+void await_agents_start(std::uint64_t ranks_here);
 // For a job that goes on unprofiled. An agent that was silent is killed, since it has the job's
 // standard error.
 void give_up_agent();
@@ -44,6 +44,16 @@ void stop_talking_to_agent();
 bool agent_has_gone();
 // Undoes attach(), so that it can be called again.
 void forget_agent();
+// For probe/mpi/helper_restart.h, on one thread beside the others.
+int agent_socket();
+// They have gone without a last word.
+bool helpers_were_killed();
+// Joins a new keeper, which the host's first rank to get here starts. Gives whether that has taken
+// the ranks on. It waits for the answer until detach().
+bool return_to_new_keeper();
+// Closes the files that were held for that.
+void release_handover();
+
 // By a signal or a debugger, or in a call that cannot be interrupted.
 bool agent_is_held();
 void kill_agent();

@@ -10,6 +10,7 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/fatal_signals.h"
+#include "probe/mpi/helper_restart.h"
 #include "probe/mpi/last_meetings.h"
 #include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
@@ -49,6 +50,7 @@ Stage stage = Stage::apart;
 constinit LastMeetings meetings;
 int own_rank = 0;
 bool leads_host = false;
+std::uint64_t ranks_here = 0;
 bool had_no_generation = false;  // On any rank, when they met.
 bool callbacks_go_on = false;
 bool agent_awaits_ranks = false;  // When MPI_Finalize gave up waiting for it.
@@ -131,6 +133,7 @@ bool join(const RankTree& world, int tries) {
   const Buffer<char> verdict =
       world.broadcast(text_of(asked ? receive_from_agent() : Buffer<char>(0)));
   leads_host = welcome.leader == static_cast<std::uint32_t>(world.rank());
+  ranks_here = welcome.ranks_here;
   const bool leads = world.rank() != 0 && leads_host;
   if (!all_are(world, !verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))),
                kSilent)) {
@@ -204,6 +207,7 @@ AgentEnd finish_recording() {
   if (process.recording) {
     pending.each_key([](std::uint64_t request) { pending.find(request)->forget(); });
     communicators.free_all();
+    await_restarted_helpers();
   }
   const AgentEnd end = leave(Ending::finalized, kFinalizeLimitMs);
   agent_awaits_ranks = end == AgentEnd::awaits_ranks;
@@ -278,7 +282,7 @@ void begin_session() {
     watch_signal_actions();
     wait_at_fatal_signals(before_death_in_step);
   }
-  await_agents_start();
+  await_agents_start(ranks_here);
   // Those take some hosts far longer than others, which must not make them late for the first step.
   std::ignore = RankTree(own).first_with(false);
   pthread_atfork(nullptr, nullptr, [] {
@@ -290,6 +294,7 @@ void begin_session() {
   communicators.add_world(world.size(),
                           {timeline::Origin::world, timeline::kOtherOps, process.system.ticks()});
   Thread::for_call(nullptr);
+  restart_helpers_if_killed();
 }
 
 void before_finalize() {

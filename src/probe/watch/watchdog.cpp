@@ -31,6 +31,7 @@ constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the ag
 constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
 // By then the signal of the latest look has come, even at 100 ticks a second.
 constexpr int kHoldSignalMs = 12;
+constexpr std::uint64_t kSocketClosed = ~std::uint64_t{0};  // No sampler's event has that.
 
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
@@ -45,6 +46,7 @@ struct Watchdog {
   int alarms = -1;  // Apart from the other events, since the agent waits for these too.
   int events = -1;
   std::atomic<bool> running = false;
+  std::atomic<void (*)()> on_closed = nullptr;
   std::array<Alarm, Watched::kThreads> by_lane{};
   std::atomic<std::uint64_t> paid_until_ticks = 0;  // When the looks so far will have been earned.
   std::atomic<std::uint32_t> wanted_seen = 0;
@@ -96,6 +98,10 @@ void* run_watchdog(void* /*unused*/) {
       watchdog.setup.shared->continued.push(watchdog.setup.ticks());
       continue;
     }
+    if (rung.data.u64 == kSocketClosed) {
+      watchdog.on_closed.load()();
+      continue;
+    }
     if (rung.data.u64 != 0) {
       collect_samples(rung.data.u64, (rung.events & EPOLLHUP) != 0);
       continue;
@@ -138,6 +144,12 @@ void start_watchdog(const Setup& setup) {
 
 void stop_watchdog() {
   if (watchdog.running.exchange(false)) set_alarm(0, 1);
+}
+
+bool when_closed(int socket, void (*react)()) {
+  watchdog.on_closed = react;
+  epoll_event closing{EPOLLRDHUP | EPOLLONESHOT, {.u64 = kSocketClosed}};
+  return watchdog.running && epoll_ctl(watchdog.events, EPOLL_CTL_ADD, socket, &closing) == 0;
 }
 
 bool add_thread(std::uint16_t lane, const Progress& progress) {

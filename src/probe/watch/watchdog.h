@@ -21,6 +21,8 @@ struct Setup {
 // Once in a process. The child of a fork has no watchdog, and must set no alarm.
 void start_watchdog(const Setup& setup);
 void stop_watchdog();
+// Has it call `react` once, when the peer has closed that socket. False if it cannot.
+bool when_closed(int socket, void (*react)());
 
 // For Deadline. `progress` is never destroyed. False if the calling thread cannot be watched.
 bool add_thread(std::uint16_t lane, const Progress& progress);

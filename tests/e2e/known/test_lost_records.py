@@ -3,10 +3,12 @@
 import ctypes
 import os
 
-from conftest import json_lines
+from conftest import json_lines, wait_until
+from edge_jobs import kill_helpers, ranks_of
 from known_issues import CONTROL, known_issue, promised
-from live_run import is_gone, kill_all, wait_for_saved
-from model_jobs import Cluster, model, own_cache, processes_on  # noqa: F401
+from live_run import is_gone, wait_for_saved
+from model_jobs import Cluster, model, own_cache, processes_on, ring  # noqa: F401
+from mpi_programs import saved
 from whole_job import suspended
 
 
@@ -36,14 +38,22 @@ def ends_saved(lastin, job):
 
 
 @known_issue("killed-helpers-end-the-recording")
-def test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed(lastin, model):
-    hosts, job = under_way(lastin, model, "sum")
-    doomed = helpers(hosts[0], "keeper", "agent", *([] if CONTROL else ["standby"]))
-    with suspended(doomed):
-        kill_all(doomed)
-    went_on = ends_saved(lastin, job)
+def test_recording_goes_on_if_all_helpers_are_killed_after_a_rank_has_ended(
+        lastin, model, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
+    job = ring(lastin, 4, model("survivors"))
+    wait_for_saved(lastin, 80)
+
+    def living():
+        return [one for one in ranks_of(job.process, model("survivors").name) if not is_gone(one)]
+
+    wait_until(lambda: CONTROL or len(living()) == 2, what="two ranks' ends")
+    ranks = living()
+    with suspended(ranks):
+        kill_helpers(ranks[-1])
+    job.finish()
     with promised():
-        assert went_on
+        assert len(saved(lastin, "long")) == 440
 
 
 @known_issue("unread-communicators-end-the-recording")
