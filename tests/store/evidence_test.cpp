@@ -59,6 +59,28 @@ TEST(Evidence, CopiesAreOnThreeHostsWhateverTheOrderOfTheRunsList) {
   }
 }
 
+TEST(Evidence, ARunsNameIsDoubtedOnlyWhileCollectorsOfTwoHostsAreAway) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  for (std::size_t second = 1; second < hosts.size(); ++second) {
+    for (std::size_t first = 0; first < second; ++first) {
+      SCOPED_TRACE(testing::Message() << first << " and " << second);
+      Site site(1, hosts);
+      Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
+      site.pass(kSecond);
+      site.collectors[first].die();
+      site.collectors[second].die();
+      if (hosts[first] == hosts[second]) {
+        EXPECT_EQ(site.reader().find_run("run").info.id, site.run.id);
+      } else {
+        EXPECT_THROW(site.reader().find_run("run"), Unsure);
+      }
+      std::string doubt;
+      const auto listed = site.reader().runs().at_least(doubt).at(0);
+      EXPECT_EQ(site.reader().find_run(listed.selector).info.id, site.run.id);
+    }
+  }
+}
+
 TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
   const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
   Site site(1, hosts);

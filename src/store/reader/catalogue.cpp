@@ -21,6 +21,22 @@ bool whole(const Poll& poll) {
   return std::ranges::count_if(poll.voters(), unsure) <= 1;
 }
 
+// By themselves. That takes two, and two hosts where the collectors have several.
+bool absent_could_save(const Poll& poll) {
+  std::vector<Slot> absent;
+  for (const Poll::Voter& voter : poll.voters()) {
+    if (!voter.reply) absent.push_back(voter.slot);
+  }
+  const auto puts_them_together = [&](const Poll::Voter& voter) {
+    if (!voter.reply) return false;
+    const std::vector<std::string>& hosts = voter.reply->state.slot_hosts;
+    return hosts.size() == poll.voters().size() && std::ranges::all_of(absent, [&](Slot slot) {
+             return hosts[raw(slot)] == hosts[raw(absent.front())];
+           });
+  };
+  return absent.size() > 1 && std::ranges::none_of(poll.voters(), puts_them_together);
+}
+
 std::size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<std::size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -81,9 +97,7 @@ Catalogue catalogue_so_far(const Poll& poll) {
     for (auto& [id, quorum] : catalogue.logs) quorum.add(*voter.reply, held[id]);
   }
   if (!whole(poll)) catalogue.doubt = poll.doubt("what the store holds");
-  const auto is_away = [](const Poll::Voter& voter) { return !voter.reply; };
-  catalogue.may_lack_runs =
-      poll.voters().size() > kReplicas && std::ranges::count_if(poll.voters(), is_away) > 1;
+  catalogue.may_lack_runs = poll.voters().size() > kReplicas && absent_could_save(poll);
   return catalogue;
 }
 
@@ -117,13 +131,13 @@ std::set<LogId> find_nameless(Channel& channel) {
   return logs;
 }
 
-StoreListing<Run> list_runs(const Catalogue& catalogue) {
+StoreListing<Run> list_runs(const Catalogue& catalogue, bool with_ids) {
   std::vector<Run> runs;
   std::map<std::string_view, std::size_t> uses;
   for (const auto& [id, run] : catalogue.runs) uses[run.info.name] += run.deleted ? 0 : 1;
   for (const auto& [id, run] : catalogue.runs) {
     if (run.deleted) continue;
-    const bool shared = uses[run.info.name] > 1;
+    const bool shared = with_ids || uses[run.info.name] > 1;
     runs.push_back({run.info, run.note, shared ? full_name(run.info) : run.info.name});
   }
   std::ranges::stable_sort(runs, {}, [](const Run& run) { return run.info.started_unix_ns; });

@@ -15,7 +15,7 @@ struct Catalogue {
   std::map<LogId, Quorum> logs;
   std::set<Slot> damaged_hosts;  // Where the row with the run's hosts is.
   std::string doubt;             // Empty if nothing that has been saved can be missing.
-  bool may_lack_runs = false;    // Two of more than three are away: they may have saved one.
+  bool may_lack_runs = false;    // Of more than three, those that are away may have saved one.
 };
 
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up
@@ -32,7 +32,7 @@ Catalogue catalogue_so_far(const Poll& poll);
 std::set<LogId> find_nameless(Channel& channel);
 
 // Oldest first, without the deleted ones.
-StoreListing<Run> list_runs(const Catalogue& catalogue);
+StoreListing<Run> list_runs(const Catalogue& catalogue, bool with_ids = false);
 // These throw as Reader::find_run() and Reader::find_barrier() do.
 Run choose_run(const StoreListing<Run>& listing, std::string_view selector);
 Log choose_barrier(const Catalogue& catalogue, const Run& run, std::string_view name);

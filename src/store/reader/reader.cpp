@@ -89,7 +89,8 @@ Reader::Reader(Connect connect) : state_(std::make_unique<State>()) {
 Reader::~Reader() = default;
 
 StoreListing<Run> Reader::runs() {
-  return list_runs(read_catalogue(*state_->lease(), std::nullopt));
+  const Catalogue all = read_catalogue(*state_->lease(), std::nullopt);
+  return list_runs(all, all.may_lack_runs);
 }
 
 Run Reader::find_run(std::string_view selector) {
