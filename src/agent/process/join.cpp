@@ -223,8 +223,9 @@ void tell_ranks(const std::vector<AttachedRank>& ranks, char word) {
 }
 
 void hand_over(const Joined& joined, const RedoFile& redo, const Fd& lifeline) {
-  timeline::send_with_files(joined.ranks.front().socket.get(), &timeline::kHandover, 1,
-                            {redo.descriptor().get(), joined.membership.socket, lifeline.get(), -1});
+  timeline::send_with_files(
+      joined.ranks.front().socket.get(), &timeline::kHandover, 1,
+      {redo.descriptor().get(), joined.membership.socket, lifeline.get(), -1});
 }
 
 std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo,

@@ -99,7 +99,8 @@ pid_t fork_when_possible(const std::vector<AttachedRank>& ranks) {
 
 }  // namespace
 
-Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, RedoFile& redo, AgentMain main)
+Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, RedoFile& redo,
+               AgentMain main)
     : ranks_(ranks),
       view_(view),
       redo_(redo),

@@ -201,7 +201,8 @@ void run() {
   RedoFile redo;
   InheritedRedoLog handover(redo);
   Machine machine(redo);
-  std::optional<Joined> joined = join_job(Fd(timeline::kListenerDescriptor), machine, redo, handover);
+  std::optional<Joined> joined =
+      join_job(Fd(timeline::kListenerDescriptor), machine, redo, handover);
   if (!joined) return;
   const LostWriterNote note(joined->membership, joined->lifeline);
   // A job has either a launcher, which may leave it its own collectors, or that note.
