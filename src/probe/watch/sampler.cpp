@@ -32,6 +32,8 @@ constexpr std::uint32_t kOnTimeRoom = 4;
 constexpr std::uint64_t kOverduePeriodNs = 150'000;
 constexpr std::uint64_t kStayInKernelNs = 2'000'000;
 constexpr std::uint64_t kPeriodInKernelNs = 1'000'000;
+// An interpreter that sleeps for less tells its own frames, which is cheaper.
+constexpr std::uint64_t kInterpretersPatienceMs = 100;
 constexpr std::size_t kMostSampledThreads = 512;
 constexpr std::uint64_t kNoStretch = ~std::uint64_t{0};
 
@@ -86,6 +88,7 @@ void take_sample(Source& source, std::uint64_t ticks, SampleRing& ring) {
   ring.add([&](Sample& sample) {
     sample.header = {
         ticks, 0, source.target.lane, source.target.worker, Sample::Kind::running, source.on_time};
+    sample.header.in_call = source.target.in_call;
     source.event.take(sample);
   });
 }
@@ -164,7 +167,8 @@ Blocked take_if_blocked(const Target& target) {
                .lane = target.lane,
                .worker = target.worker,
                .kind = Sample::Kind::blocked,
-               .on_futex = halt->call == SYS_futex},
+               .on_futex = halt->call == SYS_futex,
+               .in_call = target.in_call},
               sampler.setup->shared->samples, file);
   return file.path[0] != '\0' ? Blocked::on_file : Blocked::elsewhere;
 }
@@ -226,16 +230,34 @@ Blocked sample_if_blocked(std::uint16_t lane) {
 Blocked sample_overdue(std::uint16_t lane, const Progress& progress) {
   const Target own{sampler.setup->shared->threads[lane], lane};
   if (own.thread == 0) return Blocked::no;
-  if (is_interpreted(own))
-    sampler.setup->on_look({sampler.setup->ticks(), 0, lane, false, Sample::Kind::python},
-                           progress);
+  const Sample::Header python{sampler.setup->ticks(), 0, lane, false, Sample::Kind::python};
+  if (is_interpreted(own)) sampler.setup->on_look(python, progress);
+  const bool may_hang =
+      is_interpreted(own) &&
+      python.ticks > progress.due_ticks + kInterpretersPatienceMs * sampler.setup->ticks_per_ms;
+  const std::uint64_t cpu_ns = may_hang ? timeline::cpu_ns_of(own.thread) : 0;
   keep_early_samples(lane);
   const Blocked blocked = take_if_blocked(own);
+  if (blocked != Blocked::no && may_hang) sampler.setup->on_blocked(python, cpu_ns);
   if (blocked == Blocked::no) sample_running(own);
   look_at_workers(own, [](const Target& worker) {
     if (take_if_blocked(worker) == Blocked::no) sample_running(worker);
   });
   return blocked;
+}
+
+bool sample_long_call(std::uint16_t lane, bool is_first) {
+  const Target own{sampler.setup->shared->threads[lane], lane, false, true};
+  if (own.thread == 0) return false;
+  if (take_if_blocked(own) != Blocked::no) return true;
+  // Most calls spin while they wait, and a handler blocks its signal.
+  if (peek_at(own.thread).status().blocked_signals != 0) return ask_perf_event(own), true;
+  if (is_first) return false;
+  sampler.setup->shared->samples.add([&](Sample& empty) {
+    empty.header = {sampler.setup->ticks(), 0, lane, false, Sample::Kind::running};
+    empty.header.in_call = true;
+  });
+  return false;
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.
