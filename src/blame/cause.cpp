@@ -184,7 +184,8 @@ bool RepeatedPauses::leave_new_part(Cause& wait, const Record& record,
   for (TimedDelay delay : delays_of(wait, record)) {
     const Nanos part_ns = std::min(
         overlap_ns(delay, waits_, false) + overlap_ns(delay, charged_, false), delay.excess_ns);
-    repeated_ns += std::clamp<Nanos>(part_ns, 0, std::max<Nanos>(wait.excess_ns() - repeated_ns, 0));
+    repeated_ns +=
+        std::clamp<Nanos>(part_ns, 0, std::max<Nanos>(wait.excess_ns() - repeated_ns, 0));
     if (part_ns >= delay.excess_ns) continue;
     // What is new of it is its end.
     delay.excess_ns -= part_ns;

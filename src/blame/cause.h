@@ -88,7 +88,7 @@ class RepeatedPauses {
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;
   std::vector<TimedDelay> waits_;  // Those that no node is charged with.
-  std::deque<TimedDelay> ops_;  // Of all ops, by their ends.
+  std::deque<TimedDelay> ops_;     // Of all ops, by their ends.
 };
 
 }  // namespace lastin

@@ -168,7 +168,8 @@ class Union {
     for (BarrierCharge& charge : charges_) {
       const CoupledPlace* const place = place_of(charge);
       if (place == nullptr || charge.folded || charge.culprit.excess_ns == 0) continue;
-      groups[place->group].insert({{charge.period.from_ns, &charge}, {charge.period.to_ns, &charge}});
+      groups[place->group].insert(
+          {{charge.period.from_ns, &charge}, {charge.period.to_ns, &charge}});
     }
     for (const auto& [group, ends] : groups) {
       std::map<BarrierCharge*, Nanos> under_way;  // With what the others' shares cover.

@@ -28,8 +28,9 @@ Period time_taken(const Record& record) {
 using Sides = std::array<Period, 3>;
 constexpr std::size_t kInside = 1;
 
-// The excess of each cause on one side. A chain does not tell where in a run that lay, but the steps'
-// own causes do. What they leave, such as a delay that each of them has, is divided by the chain.
+// The excess of each cause on one side. A chain does not tell where in a run that lay, but the
+// steps' own causes do. What they leave, such as a delay that each of them has, is divided by the
+// chain.
 std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, std::size_t wanted,
                                      const Source& steps, Span span) {
   const Period whole = time_taken(record);
@@ -67,7 +68,8 @@ std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, s
   for (std::size_t i = 0; i < causes.size(); ++i) {
     const double excess_ns = std::max(static_cast<double>(causes[i]->excess_ns()), 1.0);
     if (follows_set_up)
-      listed_ns[i][0] = std::clamp(excess_ns - listed_ns[i][1] - listed_ns[i][2], 0.0, length_ns(0));
+      listed_ns[i][0] =
+          std::clamp(excess_ns - listed_ns[i][1] - listed_ns[i][2], 0.0, length_ns(0));
     const double in_steps_ns = std::reduce(listed_ns[i].begin(), listed_ns[i].end());
     const double share = listed_ns[i].at(wanted) / std::max(in_steps_ns, excess_ns) +
                          std::max(1 - in_steps_ns / excess_ns, 0.0) * by_chain_ns[i] / excess_ns;
@@ -101,7 +103,8 @@ void shorten(Link& link, Nanos duration_ns, Nanos wait_ns, const Record& record)
   for (Stall& stall : link.stalls) {
     stall.duration_ns = stall.typical_ns = 0;
     record.each_cause([&](const Cause& cause) {
-      if (cause.kind == stall.kind) stall.duration_ns = add_times(stall.duration_ns, cause.excess_ns());
+      if (cause.kind == stall.kind)
+        stall.duration_ns = add_times(stall.duration_ns, cause.excess_ns());
     });
   }
 }
@@ -163,7 +166,8 @@ void cut_ends(ExactStretch& stretch, Period bounds, const Source& steps, Span sp
       const Period part = sides.at(side);
       if (part.length_ns() == 0) continue;
       GenerationPart made{record, counts};
-      if (record.cause) cut_causes(made.record, excess_on_side_ns(record, sides, side, steps, span));
+      if (record.cause)
+        cut_causes(made.record, excess_on_side_ns(record, sides, side, steps, span));
       cut_chain(made, part);
       made.record.generation = std::clamp(at, own.from, own.last());
       made.record.triggered_ns = part.to_ns;

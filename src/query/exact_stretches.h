@@ -1,5 +1,5 @@
-// The generations that some steps are made of, cut off where those begin and end. A program may mark
-// its steps anywhere between two collectives, so a generation can lie in several.
+// The generations that some steps are made of, cut off where those begin and end. A program may
+// mark its steps anywhere between two collectives, so a generation can lie in several.
 #pragma once
 
 #include "query/windows.h"

@@ -13,11 +13,11 @@ namespace lastin::query {
 struct ExperimentJob {
   std::string selector;
   Source source;
-  Span known;                // Its steps so far, in the experiment's numbers.
-  std::uint64_t shift = 0;   // By which those exceed its own.
-  bool closed = false;       // No more of its steps can come.
-  std::string shift_doubt;   // Why that may change, if it can.
-  bool counts_on = false;    // From an earlier job, whose last steps it may have run again.
+  Span known;               // Its steps so far, in the experiment's numbers.
+  std::uint64_t shift = 0;  // By which those exceed its own.
+  bool closed = false;      // No more of its steps can come.
+  std::string shift_doubt;  // Why that may change, if it can.
+  bool counts_on = false;   // From an earlier job, whose last steps it may have run again.
 
   // Why its steps' numbers may not be the model's, if so.
   [[nodiscard]] std::string number_doubt() const;

@@ -89,7 +89,8 @@ std::string experiment_why_text(std::span<const JobsAnswer> step, Links links) {
                                  job->shift == 0 ? "in" : fmt::format("step {} of", own),
                                  printable(job->selector));
   if (const std::string doubt = job->number_doubt(); !doubt.empty()) {
-    const char* const what = job->shift_doubt.empty() ? "The model's number may be lower" : "That may change";
+    const char* const what =
+        job->shift_doubt.empty() ? "The model's number may be lower" : "That may change";
     text += printable(fmt::format("{}: {}", what, doubt)) + ".\n";
   }
   for (const auto& [other, its] : step.subspan(1)) {

@@ -124,9 +124,8 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
       // A node that is slow in every step is a cause in every step, and yet that is no noise.
       const double usual_ns = std::max(standing.imbalance_ns[row.op.hash()], 0.0);
       const double caused_part_ns = standing.caused_imbalance_ns[row.op.hash()];
-      const double habitual_ns =
-          std::min({usual_ns + caused_part_ns, noise_ns,
-                    habitual_part_ns(sum, around, standing, row)});
+      const double habitual_ns = std::min(
+          {usual_ns + caused_part_ns, noise_ns, habitual_part_ns(sum, around, standing, row)});
       noise_ns -= habitual_ns;
       imbalance_ns = std::min(usual_ns + std::min(habitual_ns, caused_part_ns) * (1 - 1 / members),
                               std::max(row.path_ns - noise_ns, 0.0));

@@ -22,7 +22,8 @@ std::vector<std::vector<CoupledBarrier>> coupled_groups(std::span<const Source> 
   for (std::size_t i = 0; i < sources.size(); ++i) {
     CoupledBarrier own{&sources[i]};
     if (own.members().size() == sources[i].run->nodes) continue;
-    const SpanSums sums = sum_span(sources[i], windows[i].settled, Detail::with_chains, SummaryPart::paths);
+    const SpanSums sums =
+        sum_span(sources[i], windows[i].settled, Detail::with_chains, SummaryPart::paths);
     for (const PathTally& tally : sums.tallies.paths) own.passed.add(tally.node);
     const auto overlaps = [&](const CoupledBarrier& other) {
       return intersect(own.members(), other.members());

@@ -35,6 +35,10 @@ class Slices {
 
   [[nodiscard]] std::size_t size() const { return ends_.size() - 1; }
   [[nodiscard]] Period at(std::size_t slice) const { return {ends_[slice], ends_[slice + 1]}; }
+  [[nodiscard]] bool divide(Period period) const {
+    const auto end = std::ranges::upper_bound(ends_, period.from_ns);
+    return end != ends_.end() && *end < period.to_ns;
+  }
   // For each slice, how much of what it has of `whole` lies in `part`.
   [[nodiscard]] std::vector<double> shares_of(Period part, Period whole) const {
     std::vector<double> shares(size());
@@ -275,7 +279,8 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
              });
     for (auto& [row, shares] : of_rows) all_shares.push_back(std::move(shares));
   };
-  path.each_window([&](const TotalsWindow& window) {
+  const auto is_divided = std::bind_front(&Slices::divide, &slices);
+  const auto add_own = [&](const TotalsWindow& window) {
     const Span span{window.path->first, window.path->first + window.path->generations};
     slices.spread(window, [&](std::size_t slice, float /*share*/) {
       Span& known = spans[slice];
@@ -283,8 +288,10 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
                             : Span{std::min(known.from, span.from), std::max(known.end, span.end)};
     });
     add_window(1, window);
-  });
-  for (const CriticalPath& other : beside) other.each_window(std::bind_front(add_window, 0));
+  };
+  path.each_window(add_own, is_divided);
+  for (const CriticalPath& other : beside)
+    other.each_window(std::bind_front(add_window, 0), is_divided);
   std::ranges::for_each(all_shares, move_misplaced);
   return spans;
 }

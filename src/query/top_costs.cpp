@@ -263,7 +263,8 @@ void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
   }
 }
 
-// A row that is mostly causes counts the steps of the rest of its cost too, unless that is a trifle.
+// A row that is mostly causes counts the steps of the rest of its cost too, unless that is a
+// trifle.
 void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   constexpr Nanos kTriflePart = 25;
   if (cost.standing_ns + cost.drift_ns <= cost.lost_ns / kTriflePart) return;
@@ -272,7 +273,8 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
     const bool is_of_causes = excess.spells.empty() && !excess.drift;
     const Span span = excess.span.within(barrier->span);
     if (barrier->source != cost.source || span.empty() ||
-        (is_of_causes && excess.excess_ns <= static_cast<double>(known_ns + cost.lost_ns / kTriflePart)))
+        (is_of_causes &&
+         excess.excess_ns <= static_cast<double>(known_ns + cost.lost_ns / kTriflePart)))
       continue;
     cost.also_in = cost.also_in.with(span);
     const auto steps = static_cast<std::uint64_t>(runs[excess.op.hash()] += excess.runs);
@@ -426,7 +428,11 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
       if (cost.source == nullptr || blame.excess_ns > cost.blame.excess_ns) {
         // A range can hold a part of another barrier's generation, and none of its whole ones.
         const Cell& steps = barriers[i].steps;
-        cost = {cost.lost_ns, cost.steps, &sources[i], blame, std::max(steps.saved, blame.steps),
+        cost = {cost.lost_ns,
+                cost.steps,
+                &sources[i],
+                blame,
+                std::max(steps.saved, blame.steps),
                 (steps.saved < blame.steps ? barriers[main].steps : steps).total_ns};
       }
       cost.lost_ns = add_times(cost.lost_ns, blame.excess_ns);

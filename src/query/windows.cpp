@@ -6,6 +6,7 @@
 
 #include "query/exact_stretches.h"
 #include "query/sweep.h"
+#include "query/timed_charges.h"
 
 namespace lastin::query {
 namespace {
@@ -149,7 +150,9 @@ Span generations_in(const Source& source, Period period) {
 }
 
 std::size_t main_barrier(std::span<const Window> windows) {
-  return std::ranges::max_element(windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); }) - windows.begin();
+  return std::ranges::max_element(
+             windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); }) -
+         windows.begin();
 }
 
 std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
@@ -243,7 +246,9 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
   fill_in(settled, stored);
   for (const GenerationPart& part : stretches[0].parts) {
     add_sums(part);
-    const auto has_it = [&](Span span) { return part.counts && span.holds(part.record.generation); };
+    const auto has_it = [&](Span span) {
+      return part.counts && span.holds(part.record.generation);
+    };
     if (std::ranges::none_of(in_stored, has_it)) add_window(part, stored);
   }
   if (stretches[0].outside.empty()) return;
@@ -357,15 +362,55 @@ std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period a
   return paths;
 }
 
-void CriticalPath::each_window(const TakeWindow& take) const {
-  for (const Piece* piece : inside_) take(decode_totals(piece->bytes));
-  std::ranges::for_each(around_, take);
+void CriticalPath::take_last_delays(TotalsWindow& window, const TakeWindow& take) const {
+  // A node's own window ends a little after its time, and may still hold a run that ends so soon.
+  constexpr Nanos kLateEndNs = 20 * kMilli;
+  std::vector<PathTotals>& rows = window.path->rows;
+  if (std::ranges::none_of(rows, [](const PathTotals& row) { return row.caused_ns > 0; })) return;
+  const auto split_off = [&](const Record& record) {
+    for (const TimedCharge& charge : timed_charges(record, source_.run->mpi)) {
+      const auto row =
+          std::ranges::find_if(rows, [&, &who = charge.culprit](const PathTotals& one) {
+            return one.caused_ns > 0 && one.node == who.node && window.ops[one.op] == who.op &&
+                   is_charged_to_node(who.kind, who.scope);
+          });
+      if (row == rows.end() || charge.folded) continue;
+      const Nanos part_ns = std::min(row->caused_ns, charge.culprit.excess_ns);
+      row->caused_ns -= part_ns;
+      TotalsWindow own{std::max<Nanos>(charge.period.to_ns - kLateEndNs, 0),
+                       charge.period.to_ns,
+                       {window.ops[row->op]}};
+      own.path = {source_.barrier(),
+                  record.generation,
+                  1,
+                  {window.path->kinds[row->op]},
+                  {{.node = row->node, .caused_ns = part_ns}}};
+      take(own);
+    }
+  };
+  const Span span = span_in(window);
+  Sweep{
+      .level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = split_off}
+      .run(source_, resolve(source_, {span.last(), span.last()}).settled);
+}
+
+void CriticalPath::each_window(const TakeWindow& take,
+                               const std::function<bool(Period)>& is_divided) const {
+  const auto give = [&](TotalsWindow window) {
+    if (is_divided && is_divided(Period::of(window)) && whole_.holds(span_in(window).last()))
+      take_last_delays(window, take);
+    take(window);
+  };
+  for (const Piece* piece : inside_) give(decode_totals(piece->bytes));
+  std::ranges::for_each(around_, give);
   Generation next = span_.end;
   for (const CriticalPath& later : later_) {
-    later.each_window([&](TotalsWindow window) {
-      window.path->first = next + (window.path->first - later.span_.from);
-      take(window);
-    });
+    later.each_window(
+        [&](TotalsWindow window) {
+          window.path->first = next + (window.path->first - later.span_.from);
+          take(window);
+        },
+        is_divided);
     next = next + later.span_.size();
   }
 }

@@ -101,8 +101,11 @@ class CriticalPath {
                               int level = kTopLevel) const;
   // The paths of the barrier's other generations in a longer period.
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
-  // In no order. Each has a `path`.
-  void each_window(const TakeWindow& take) const;
+  // In no order. Each has a `path`. A window ends with the first generation past its time, so that
+  // one's delays often end in the nodes' next windows. If the caller is to divide it by time, those
+  // come as windows of their own.
+  void each_window(const TakeWindow& take,
+                   const std::function<bool(Period)>& is_divided = {}) const;
 
  private:
   using Piece = RunTotals::Piece;
@@ -115,6 +118,7 @@ class CriticalPath {
   static PathShares shares_like(Span span, std::span<const Piece> stored);
   void add_sums(const GenerationPart& part);
   void add_window(const GenerationPart& part, std::span<const Piece> stored);
+  void take_last_delays(TotalsWindow& window, const TakeWindow& take) const;
   void fill_in(Span span, std::span<const Piece> stored);
   void read_records(Span span, const PathShares& like);
 
@@ -128,7 +132,7 @@ class CriticalPath {
   std::vector<const Piece*> inside_;
   std::vector<TotalsWindow> around_;
   std::vector<CriticalPath> outside_;  // The rest of the generations that are cut, if any are.
-  std::vector<CriticalPath> later_;  // On the barriers that the steps moved to.
+  std::vector<CriticalPath> later_;    // On the barriers that the steps moved to.
 };
 
 }  // namespace lastin::query

@@ -28,7 +28,6 @@ void for_seeds(std::uint64_t usual, auto check) {
     sim::Random random(seed);
     SimulatedStore store;
     check(random, store);
-    if (getenv("KEEP")) system("rm -rf /tmp/charges/s; cp -r /tmp/charges/tmp/lastin-job-* /tmp/charges/s");  // KEEP
   }
 }
 
@@ -41,8 +40,8 @@ Nanos sum_of(const std::vector<Json>& rows, const char* field) {
 // What was injected. A fault's own step may have begun to lose time a little before or after.
 struct Losses {
   Nanos step_ns = 0;
-  Nanos least_ns = 0;  // That the run lost,
-  Nanos most_ns = 0;   // and that the faults lasted.
+  Nanos least_ns = 0;                         // That the run lost,
+  Nanos most_ns = 0;                          // and that the faults lasted.
   std::map<std::uint32_t, Nanos> by_node_ns;  // If each fault was one node's.
   std::map<std::uint64_t, Nanos> by_step_ns;  // If each lay in just one step.
 };
@@ -58,8 +57,8 @@ void expect_charged_once(std::span<const Source> sources, const Losses& losses) 
         << dump(ranking.items);
     for (const auto& [node, lost_ns] : losses.by_node_ns) {
       if (by == By::host) break;
-      const auto row = std::ranges::find(ranking.items, Json(node),
-                                         [](const Json& one) { return one["node"]; });
+      const auto row =
+          std::ranges::find(ranking.items, Json(node), [](const Json& one) { return one["node"]; });
       ASSERT_NE(row, ranking.items.end()) << node;
       EXPECT_NEAR((*row)["lost_ns"], lost_ns, slack_ns) << *row;
     }
@@ -124,12 +123,9 @@ Json barriers_program(sim::Random& random, int lag, bool free_running) {
                {"jitter_us", any_of(random, {0, 50})},
                {"arrive", "step"},
                {"after", {{{"barrier", "step"}, {"lag", lag}}}}};
-  Json workload = {{"nodes", any_of(random, {4, 6})},
-                   {"steps", kChargedSteps},
-                   {"seed", random.up_to(1'000'000)},
-                   {"workers", free_running ? 2 : 1},
-                   {"barriers", {{"step", "all"}}},
-                   {"simulation", {{"nodes_per_host", 2}}}};
+  Json workload = {{"nodes", any_of(random, {4, 6})}, {"steps", kChargedSteps},
+                   {"seed", random.up_to(1'000'000)}, {"workers", free_running ? 2 : 1},
+                   {"barriers", {{"step", "all"}}},   {"simulation", {{"nodes_per_host", 2}}}};
   for (Nanos left = random.up_to(3); left > 0; --left) {
     const std::string name = fmt::format("output{}", left);
     workload["barriers"][name] = "all";
@@ -231,7 +227,8 @@ std::vector<Source> record_lockstep(SimulatedStore& store, int steps, const Json
       "us": 5000, "jitter_us": 100, "arrive": "step", "after": [{"barrier": "step", "lag": 1}]}]})");
   workload["steps"] = steps;
   for (const Json& one : delays)
-    workload["delays"].push_back({{"op", "work"}, {"node", one[0]}, {"step", one[1]}, {"us", one[2]}});
+    workload["delays"].push_back(
+        {{"op", "work"}, {"node", one[0]}, {"step", one[1]}, {"us", one[2]}});
   std::vector<Source> sources;
   record_workload(workload, store, sources);
   return sources;
@@ -255,8 +252,7 @@ TEST(AlwaysSlowNode, IsImbalanceInARangeOfAnyLengthAndADelayIsNoise) {
   SimulatedStore store;
   const auto sources = record_lockstep(store, 2'100, {{3, {0, 2'099}, 4'000}, {3, 110, 50'000}});
   // The last is read from a summary.
-  for (const auto& [from, steps] :
-       {std::pair(100, 1), {100, 2}, {110, 1}, {100, 20}, {0, 1'024}}) {
+  for (const auto& [from, steps] : {std::pair(100, 1), {100, 2}, {110, 1}, {100, 20}, {0, 1'024}}) {
     const Range range{Generation(from), Generation(from + steps - 1)};
     const Json row = profile_by_op(sources[0], range).items.at(0);
     const Nanos slack_ns = steps * kMilli / 2;

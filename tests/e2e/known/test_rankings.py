@@ -1,7 +1,5 @@
 """Open bugs in which a ranking, gain or comparison disagrees with the run or with another."""
 
-import struct
-
 from known_issues import CONTROL, known_issue, promised
 from model_jobs import (charged, coupled, line_of, model, own_cache, record,  # noqa: F401
                         runtime_model, steps)

@@ -4,14 +4,13 @@ import json
 import os
 import subprocess
 
-import requests
 from bench import culprits
 from conftest import BUILD, LASTIN
 from known_issues import CONTROL, known_issue, promised
 from live_run import lockstep
 from model_jobs import charged
 from run_shapes import delay, simulate
-from viewing import record, serve
+from viewing import record
 
 
 def figures_of(folder, program, test, seeds):
