@@ -57,9 +57,9 @@ Resident MB, as the median of each sixth of the longest life of such a process.
 
 `AppendDisk` keeps each row's key in memory, so a job's collector grows with its file, here of 235 MB. A reader has the keys of all three files, which cost `why` only 4 MB more than on a small store.
 A new server on the finished store took 43 MB after 2,000 requests, and 48 after 16,000. So most of the server's growth comes with a store that grows. The guess is that each of its threads rebuilds the keys in an arena of its own,
-which then stays large. The README lists it.
+which then stays large.
 
-The keys were later [packed](../alternatives/packed_keys.patch), from 147 bytes a row to under 24. That did not show in whole processes, whose rows are few and large. So it was taken out again.
+The keys were later packed, from 147 bytes a row to under 24. That did not show in whole processes, whose rows are few and large. So it was taken out again.
 These are private MB at the end of single runs of two ranks, read live, on a busy machine. The soak was not run again.
 
 | Job | A collector, before | After | `lastin serve`, before | After |
@@ -68,7 +68,7 @@ These are private MB at the end of single runs of two ranks, read live, on a bus
 | 3 million over 200 communicators, in about 160 s | 14 | 14 | 47 | 47 |
 
 Collectors were all but flat in the second half of both, and the server in that of the first. In the second job it still grew. With one arena, or a lower `M_MMAP_THRESHOLD`,
-it grew alike (to 29 and 31 MB against 30, over half that job). So there the arenas are not the cause, which is still not known.
+it grew alike (to 29 and 31 MB against 30, over half that job). So there the arenas are not the cause. [It was the keys after all](../bugs/serve-grows-with-a-jobs-rows.md).
 
 One host was spared all kills, so that its agent would live throughout. That was a wrong guess: a new epoch starts every agent anew. `--no-kills` was added for that.
 With it, at e946922, a soak of 400 s and 19 pauses passed, with 2,023,777 generations saved and 3 dropped. The first host's agent rose in jumps to 62 MB, and had 59 for the last two minutes.

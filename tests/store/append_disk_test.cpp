@@ -1,6 +1,7 @@
 #include "store/collector/append_disk.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <fstream>
 
@@ -8,6 +9,7 @@
 #include "fake_disk.h"
 #include "faulty_disk.h"
 #include "os/small_file.h"
+#include "store/collector/rows.h"
 
 namespace lastin {
 namespace {
@@ -72,6 +74,54 @@ TEST_F(AppendDiskTest, ItBehavesAsTheFakeDiskDoesForItsWriterAndForReaders) {
     ASSERT_EQ(all_of(follower), all_of(fake));
   }
   EXPECT_GT(real.size_bytes(), 300'000U);  // So it has indexes.
+}
+
+TEST_F(AppendDiskTest, SoItDoesWithThousandsOfKeys) {
+  AppendDisk real(file_, Disk::Access::write);
+  store_sim::FakeDisk fake;
+  std::mt19937_64 random(1);
+  const auto key = [](std::uint64_t number) { return rows::key(rows::kEntries, {number}); };
+  for (int step = 1; step <= 12'000; ++step) {
+    const std::uint64_t number = random() % 3'000;
+    const std::string from = key(number);
+    const std::string end = key(number + random() % (step % 200 == 0 ? 300 : 4));
+    std::array<std::string, 2> seen;
+    for (Disk* disk : std::array<Disk*, 2>{&real, &fake}) {
+      std::string& text = seen[disk == &real ? 0 : 1];
+      step % 5 == 0 ? disk->erase(from, end) : disk->put(from, std::to_string(step) + key(step));
+      if (step % 250 == 0) step % 750 == 0 ? disk->roll_back() : disk->commit();
+      text = disk->get(end).value_or("none") + disk->last("", end).value_or(Row{}).value +
+             disk->last(from, end).value_or(Row{}).key;
+      for (const Row& row : disk->scan(from, key(number + 9))) text += row.key + row.value;
+    }
+    ASSERT_EQ(seen[0], seen[1]) << step;
+  }
+  AppendDisk cold(file_, Disk::Access::read);
+  EXPECT_EQ(all_of(real), all_of(fake));
+  EXPECT_EQ(all_of(cold), all_of(fake));
+  EXPECT_GT(real.size_bytes(), 128U << 10);
+}
+
+// A sanitizer has its own allocator.
+extern "C" [[gnu::weak]] std::size_t __sanitizer_get_current_allocated_bytes();  // NOLINT
+
+TEST_F(AppendDiskTest, ARowTakesAFewBytesOfMemoryInItsWriterAndInAReader) {
+  const auto allocated_bytes = [] {
+    return __sanitizer_get_current_allocated_bytes != nullptr
+               ? __sanitizer_get_current_allocated_bytes()
+               : mallinfo2().uordblks + mallinfo2().hblkhd;
+  };
+  constexpr std::uint64_t kRows = 10'000;
+  AppendDisk writer(file_, Disk::Access::write);
+  AppendDisk follower(file_, Disk::Access::read);
+  const std::size_t before = allocated_bytes();
+  for (std::uint64_t row = 1; row <= kRows; ++row) {
+    writer.put(rows::key(rows::kEntries, {7, row % 3, 100 * row}), "value");
+    if (row % 500 != 0) continue;
+    writer.commit();
+    follower.refresh();
+  }
+  EXPECT_LT(allocated_bytes() - before, 2 * kRows * 24);
 }
 
 TEST_F(AppendDiskTest, EveryPrefixAndEveryTornEndReadsAsAnEarlierCommit) {

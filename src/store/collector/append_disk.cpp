@@ -189,8 +189,8 @@ AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces)
     if (!row) continue;
     auto& [key, place] = *row;
     for (const std::string& old : replaces(key, frames.bytes(place.at, place.size)))
-      places_.erase(old);
-    places_[std::move(key)] = place;
+      places_.set(old, std::nullopt);
+    places_.set(key, place);
     at = place.at + place.size;
   }
   end_ = std::max(end_, frames.size());
@@ -212,7 +212,7 @@ bool AppendDisk::refresh() {
   }
   // A repair has replaced it, or it has been cut short.
   roll_back();
-  places_.clear();
+  places_ = {};
   end_ = kHeaderBytes;
   take_frames();
   return true;
@@ -235,7 +235,7 @@ bool AppendDisk::take_frames() {
       // An index that the header lacks was written together with the commit before it.
       if (frame.kind == FrameKind::changes || at == index) last_at_ = at;
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
-      if (frame.kind == FrameKind::index) take_index(frame.body, index_at_ = at);
+      if (frame.kind == FrameKind::index) places_ = PlaceIndex::decode(frame.body, index_at_ = at);
     }
     // Zeros that begin inside a frame may as well be a synced block that was lost.
     const bool has_no_length = frame.end == at + 4;
@@ -263,37 +263,25 @@ void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {
     const std::string_view other = in.text();
     if (change == Change::put) {
       const auto offset = static_cast<std::uint64_t>(other.data() - body.data());
-      places_[std::string(key)] = {at + offset, other.size()};
-    } else if (key < other) {
-      places_.erase(places_.lower_bound(key), places_.lower_bound(other));
+      places_.set(key, Place{at + offset, other.size()});
+    } else {
+      for (const auto& [old, place] : places_.range(key, other)) places_.set(old, std::nullopt);
     }
   }
 }
 
-void AppendDisk::take_index(std::string_view body, std::uint64_t at) {
-  places_.clear();
-  std::string key;
-  for (ByteReader in(body); !in.done();) {
-    key.resize(in.at_most(key.size()));
-    key += in.text();
-    const std::uint64_t value_at = in.at_most(at);
-    places_.emplace_hint(places_.end(), key, Place{value_at, in.at_most(at - value_at)});
+std::map<std::string, AppendDisk::Place> AppendDisk::places_in(std::string_view from,
+                                                               std::string_view end) const {
+  std::map<std::string, Place> places = places_.range(from, end);
+  for (auto row = changed_.lower_bound(from); row != changed_.end() && row->first < end; ++row) {
+    const auto& [key, place] = *row;
+    if (place) {
+      places[key] = *place;
+    } else {
+      places.erase(key);
+    }
   }
-}
-
-std::string AppendDisk::index() const {
-  ByteWriter out;
-  std::string_view previous;
-  for (const auto& [key, place] : places_) {
-    const auto shared =
-        static_cast<std::size_t>(std::ranges::mismatch(key, previous).in1 - key.begin());
-    out.varint(shared);
-    out.text(std::string_view(key).substr(shared));
-    out.varint(place.at);
-    out.varint(place.size);
-    previous = key;
-  }
-  return out.str();
+  return places;
 }
 
 std::string AppendDisk::read_file(Place place) {
@@ -309,21 +297,27 @@ std::string AppendDisk::value_at(Place place) {
 }
 
 std::optional<std::string> AppendDisk::get(std::string_view key) {
-  const auto found = places_.find(key);
-  return found == places_.end() ? std::nullopt : std::optional(value_at(found->second));
+  const auto changed = changed_.find(key);
+  const std::optional<Place> place =
+      changed != changed_.end() ? changed->second : places_.find(key);
+  return place ? std::optional(value_at(*place)) : std::nullopt;
 }
 
 std::optional<Row> AppendDisk::last(std::string_view from, std::string_view end) {
-  auto row = places_.lower_bound(end);
-  if (row == places_.begin() || (--row)->first < from) return std::nullopt;
-  return Row{row->first, value_at(row->second)};
+  auto found = places_.last_before(end);
+  for (auto row = changed_.lower_bound(end); row != changed_.begin();) {
+    const auto& [key, place] = *--row;
+    if (key < from || (found && key < found->first)) break;
+    if (place) return Row{key, value_at(*place)};
+    if (found && key == found->first) found = places_.last_before(key);
+  }
+  if (!found || found->first < from) return std::nullopt;
+  return Row{found->first, value_at(found->second)};
 }
 
 std::vector<Row> AppendDisk::scan(std::string_view from, std::string_view end) {
   std::vector<Row> rows;
-  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end; ++row) {
-    rows.push_back({row->first, value_at(row->second)});
-  }
+  for (const auto& [key, place] : places_in(from, end)) rows.push_back({key, value_at(place)});
   return rows;
 }
 
@@ -331,18 +325,14 @@ void AppendDisk::put(std::string_view key, std::string_view value) {
   changes_.id(Change::put);
   changes_.text(key);
   changes_.text(value);
-  std::string own(key);
-  undo_.emplace_back(places_.extract(own), own);
-  places_[std::move(own)] = {end_ + kFrameHeadBytes + changes_.size() - value.size(), value.size()};
+  changed_[std::string(key)] =
+      Place{end_ + kFrameHeadBytes + changes_.size() - value.size(), value.size()};
 }
 
 void AppendDisk::erase(std::string_view from, std::string_view end) {
-  const std::size_t before = undo_.size();
-  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end;) {
-    std::string key = row->first;
-    undo_.emplace_back(places_.extract(row++), std::move(key));
-  }
-  if (undo_.size() == before) return;
+  const std::map<std::string, Place> erased = places_in(from, end);
+  if (erased.empty()) return;
+  for (const auto& [key, place] : erased) changed_[key].reset();
   changes_.id(Change::erase);
   changes_.text(from);
   changes_.text(end);
@@ -354,7 +344,9 @@ void AppendDisk::commit() try {
   const std::uint64_t index_at = end_ + frames.size();
   const bool indexed = index_at >= std::max(index_due_, kLeastBytesBetweenIndexes);
   if (indexed) {
-    const std::string body = index();
+    PlaceIndex after = places_;  // The commit may yet fail.
+    for (const auto& [key, place] : changed_) after.set(key, place);
+    const std::string body = after.encode();
     frames += frame_of(FrameKind::index, body, index_at);
     index_due_ = index_at + std::max(kLeastBytesBetweenIndexes, kBytesAnIndexByte * body.size());
   }
@@ -364,8 +356,7 @@ void AppendDisk::commit() try {
     throw DiskFailure(fmt::format("cannot find {} any more", path_.string()));
   }
   end_ += frames.size();
-  changes_.clear();
-  undo_.clear();
+  keep_changes();
   if (indexed) index_at_ = index_at;
   // It outlives this process at once, and a loss of power after the next sync.
   write_file(FileHeader{end_, index_at_}.encode(), 0);
@@ -373,11 +364,15 @@ void AppendDisk::commit() try {
   throw DiskCorrupt(failure.what());
 }
 
+void AppendDisk::keep_changes() try {
+  changes_.clear();
+  for (const auto& [key, place] : std::exchange(changed_, {})) places_.set(key, place);
+} catch (const std::bad_alloc& error) {
+  throw DiskCorrupt(describe(error));  // The file has rows that the index lacks.
+}
+
 void AppendDisk::roll_back() noexcept {
-  for (; !undo_.empty(); undo_.pop_back()) {
-    places_.erase(undo_.back().second);
-    places_.insert(std::move(undo_.back().first));
-  }
+  changed_.clear();
   changes_.clear();
 }
 

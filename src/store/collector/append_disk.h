@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "os/fd.h"
 #include "store/collector/disk.h"
+#include "store/collector/place_index.h"
 
 namespace lastin {
 
@@ -59,19 +60,16 @@ class AppendDisk final : public Disk {
   void roll_back() noexcept override;
 
  private:
-  struct Place {
-    std::uint64_t at = 0;  // From end_ on, it is in changes_.
-    std::uint64_t size = 0;
-  };
-  using Places = std::map<std::string, Place, std::less<>>;
+  using Place = PlaceIndex::Place;  // From end_ on, it is in changes_.
   class Frames;
 
   void open_file(int flags);
   bool take_frames();
   void vouch();
   void take_changes(std::string_view body, std::uint64_t at);
-  void take_index(std::string_view body, std::uint64_t at);
-  [[nodiscard]] std::string index() const;
+  [[nodiscard]] std::map<std::string, Place> places_in(std::string_view from,
+                                                       std::string_view end) const;
+  void keep_changes();
   // Less, if the file ends first.
   std::string read_file(Place place);
   std::string value_at(Place place);
@@ -84,8 +82,8 @@ class AppendDisk final : public Disk {
   std::filesystem::path path_;
   Fd file_;
   std::string read_error_;
-  ino_t inode_ = 0;  // Of the file that places_ describes.
-  Places places_;
+  ino_t inode_ = 0;                   // Of the file that places_ describes.
+  PlaceIndex places_;                 // As of the last commit.
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.
   std::uint64_t file_bytes_ = 0;
@@ -94,8 +92,7 @@ class AppendDisk final : public Disk {
   std::uint64_t index_at_ = 0;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
-  // What the changes have replaced, and the keys that they have put, in order.
-  std::vector<std::pair<Places::node_type, std::string>> undo_;
+  std::map<std::string, std::optional<Place>, std::less<>> changed_;  // Nothing if erased.
 };
 
 }  // namespace lastin
