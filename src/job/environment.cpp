@@ -239,12 +239,13 @@ Fd hold_job_open() {
   return dir;
 }
 
-void await_job_holders(const std::filesystem::path& job_dir) {
+bool await_job_holders(const std::filesystem::path& job_dir) {
   const Fd dir(open(job_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   for (int waited_ms = 0; waited_ms < 10'000; waited_ms += 5) {
-    if (flock(dir.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+    if (flock(dir.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
     usleep(5'000);
   }
+  return false;
 }
 
 std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir) {

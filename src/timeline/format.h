@@ -336,4 +336,10 @@ struct Segment {
   Spill<Arrival> spill;
 };
 
+// With the watchdog's stack, and one for its signal.
+inline constexpr std::size_t kMappedByProbeBytes = sizeof(Segment) + (16U << 20);
+// A rank that cannot raise its `ulimit -v` by that is recorded only if it has so many times it
+// free.
+inline constexpr std::size_t kRoomForSegments = 4;
+
 }  // namespace lastin::timeline

@@ -35,6 +35,8 @@ LEFT_OUT = {
             "sanitizers reserve terabytes of address space",
         "test_mpi_start_and_end.py::test_a_host_is_recorded_whose_*":
             "sanitizers reserve terabytes of address space",
+        "test_sites.py::test_the_doctor_names_an_address_*":
+            "sanitizers reserve terabytes of address space",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
         "test_install.py::*": "a sanitized build is not for installing",
     },

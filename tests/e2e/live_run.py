@@ -115,3 +115,19 @@ def two_machines(lastin):
         machine.ip("link set cable up")
     wait_until(lambda: all("state UP" in one.ip("link") for one in (near, far)), what="the link")
     return near, far
+
+
+@contextlib.contextmanager
+def outliving_its_script(lastin, launch, store, command):
+    """Run `night`, whose launcher has ended and left the command running in the background."""
+    script = 'setsid "$@" >/dev/null 2>&1 & while [ ! -e leave ]; do sleep 0.1; done'
+    launcher = lastin.start(launch, "--run", "night", *store, "--", "sh", "-c", script, "-",
+                            *command)
+    wait_for_saved(lastin, 1, *store)
+    job = family(launcher)
+    try:
+        (lastin.folder / "leave").touch()
+        launcher.wait(60)
+        yield
+    finally:
+        kill_all(job)

@@ -118,6 +118,12 @@ def test_the_doctor_alone(lastin):
     assert "no network" in lastin.refused("mpi", "--network", "10.1.0.7", "--", "true")
 
 
+def test_the_doctor_names_an_address_limit_under_which_no_job_is_recorded(lastin):
+    doctor = lastin.spawn("sh", "-c", 'ulimit -v 300000; exec "$0" doctor --json', LASTIN)
+    [host] = json_lines(doctor.communicate(timeout=60)[0])
+    assert any("ulimit -v" in problem for problem in host["problems"])
+
+
 def test_the_doctor_tries_the_store_that_the_variable_names(lastin):
     store = lastin.key_file("file") / "store"
     lastin.run("doctor", "--store", store, status=1)

@@ -5,12 +5,15 @@ import os
 import shutil
 import signal
 
+import psutil
 import pytest
-from bench.mpi.jobs import MPICH
+from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import LASTIN, free_ports, json_lines, wait_until
-from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
-from mpi_programs import mpirun
-from standing import RATE, Collectors, record, start_load
+from edge_jobs import edges  # noqa: F401
+from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, kill_all, lockstep,
+                      outliving_its_script, saved, wait_for_saved)
+from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from standing import RATE, Collectors, flip_bits, record, start_load
 from whole_job import OtherMachine
 
 
@@ -242,3 +245,54 @@ def test_a_name_means_no_older_run_while_those_who_know_the_newest_are_away(last
     collectors.send(signal.SIGCONT, *collectors.slots[2:])
     done = lastin.run("why", "step", 5, *night, "--json", status=None)
     assert done.returncode == 3 or (done.returncode == 0 and json_lines(done.stdout) != older)
+
+
+def test_a_run_that_still_saves_is_not_deleted_after_its_script_has_ended(lastin):
+    store = Collectors(lastin).start().ready().flags
+    with outliving_its_script(lastin, "run", store, mpirun(MPICH, 2, SAMPLE_NODE, FOREVER)):
+        assert "still recording" in lastin.refused("delete", "--run", "night", *store)
+
+
+def test_an_mpi_job_that_outlives_its_script_is_open(lastin, edges):  # noqa: F811
+    store = Collectors(lastin).start().ready().flags
+    with outliving_its_script(lastin, "mpi", store, mpirun(OPENMPI, 2, edges(), "hang")):
+        assert [run["state"] for run in lastin.json("runs", *store)] == ["open"]
+        assert "still recording" in lastin.refused("delete", "--run", "night", *store)
+
+
+def test_a_name_means_no_older_run_while_the_newest_has_a_bad_sector(lastin):
+    for steps in 10, 20:
+        hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
+        flags = [lastin.workload(lockstep(2, steps)), "--run", "night", "--hosts", hosts,
+                 "--key-file", lastin.key_file()]
+        launchers = [lastin.start("replay", *flags, "--host-index", index) for index in range(2)]
+        assert [launcher.wait(60) for launcher in launchers] == [0, 0]
+    for file in lastin.folder.glob("*.undelivered"):
+        lastin.run("recover", file)
+    assert lastin.json("why", "step", 15, "--run", "night")[0]["state"] == "saved"
+    older, newer = lastin.json("runs")
+    file = lastin.folder / "lastin-data" / f"job-{newer['id']}" / "run"
+    file.unlink()
+    file.symlink_to("/proc/self/mem")  # Its first page gives EIO.
+    lastin.run("why", "step", 15, "--run", "night", status=3)
+    lastin.run("why", "step", 5, "--run", older["selector"])
+
+
+def test_a_saved_step_is_not_pending_for_a_reader_who_cannot_write(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 5)))  # So that store.db opens without its log.
+    launcher = lastin.start("replay", lastin.workload(lockstep(2, FOREVER)))
+    wait_for_saved(lastin, 20)
+    job = family(launcher)
+    [behind] = [one for one in job if any(word.endswith("collector-2") for word in one.cmdline())]
+    behind.suspend()
+    wait_for_saved(lastin, saved(lastin) + 200)
+    kill_all([psutil.Process(launcher.pid), *job])
+    wait_until(lambda: all(map(is_gone, job)))
+    reader = OtherMachine(lastin)
+    reader.shell("mount --bind lastin-data lastin-data; mount -o remount,bind,ro lastin-data")
+    steps = reader.json("list", "step", status=None)
+    last = max(step["generation"] for step in steps if step["state"] == "saved")
+    log = lastin.folder / "lastin-data" / "collector-0" / "store.db-wal"
+    flip_bits(log, 1, seed=1, start=100, end=101)
+    assert "verify --repair" in reader.run("why", "step", last, status=3).stderr
+    assert lastin.json("why", "step", last)[0]["state"] == "saved"

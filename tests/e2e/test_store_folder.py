@@ -239,8 +239,7 @@ def test_a_reader_changes_nothing_in_a_copy_that_is_half_renewed(lastin):
 
     before = disks()
     assert len(before) == 3
-    [step] = lastin.json("why", "step", 5, "--store", copy)
-    assert step["state"] == "pending" and "verify --repair" in step["reason"]
+    assert "verify --repair" in lastin.run("why", "step", 5, "--store", copy, status=3).stderr
     lastin.run("why", "step", 5, "--run", "older", "--store", copy)
     assert disks() == before
     lastin.run("verify", "--repair", "--store", copy)

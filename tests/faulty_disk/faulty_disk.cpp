@@ -43,10 +43,13 @@ long pass_on(long number, Arguments... arguments) {
 }  // namespace
 
 int (*faulty_disk_hook)() = wait_for_turn;
+int (*faulty_read_hook)(int) = nullptr;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name,bugprone-narrowing-conversions)
 extern "C" {
 ssize_t pread(int file, void* data, size_t size, off_t at) {
+  if (const int error = faulty_read_hook != nullptr ? faulty_read_hook(file) : 0)
+    return errno = error, -1;
   return pass_on(SYS_pread64, file, data, size, at);
 }
 ssize_t pwrite(int file, const void* data, size_t size, off_t at) {

@@ -7,3 +7,5 @@
 
 // Called before each call. It gives the errno to fail with, or 0 to go ahead.
 extern int (*faulty_disk_hook)();
+// The same, before that and for reads alone, if it is set.
+extern int (*faulty_read_hook)(int file);

@@ -147,6 +147,34 @@ TEST_F(RepairTest, AnErrorAtAnyPointLosesNoRow) {
   }
 }
 
+int failures_left = 0;
+
+// Writes and syncs go on meanwhile, so that a draft can be made.
+TEST_F(RepairTest, ASpellOfFailedReadsLosesNoRow) {
+  damage();
+  for (const int length : {2, 5, 1'000}) {
+    calls_left = -1;
+    for (int point = 0; calls_left < 0 && !HasFailure(); ++point) {
+      SCOPED_TRACE(testing::Message() << length << " reads from read " << point);
+      restore_damage();
+      calls_left = point;
+      failures_left = length;
+      faulty_read_hook = [](int file) {
+        const bool is_data =
+            fs::read_symlink("/proc/self/fd/" + std::to_string(file)).stem() == "store";
+        return is_data && calls_left-- <= 0 && failures_left-- > 0 ? EIO : 0;
+      };
+      try {
+        repair_disk(dir_);
+      } catch (const DiskFailure&) {
+        // The collector tries again later.
+      }
+      faulty_read_hook = nullptr;
+      expect_a_restart_to_finish_the_repair();
+    }
+  }
+}
+
 TEST_F(RepairTest, ALaterRepairKeepsTheEarlierDamagedFile) {
   for (int round = 0; round < 3; ++round) {
     SqliteDisk(dir_, Access::write).commit();

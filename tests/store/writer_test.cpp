@@ -86,6 +86,63 @@ TEST(Writer, ARedoLogWithNoRoomHoldsUpNoRecordAndIsWholeAgainLater) {
   }
 }
 
+// Where the writer sends its logs, once collectors on those machines have answered.
+std::map<BarrierId, Replicas> places_after_replies(Writer& writer,
+                                                   const std::vector<std::string>& machines) {
+  std::map<BarrierId, Replicas> places;
+  for (int round = 1; round <= 3; ++round) {
+    for (const Slot slot : all_slots(machines.size())) {
+      const LocalTime now = kNow + round * kSecond;
+      const std::optional<Request> request = writer.ask(slot, now);
+      if (!request) continue;
+      for (const Parcel& parcel : std::get<Write>(*request).parcels) {
+        EXPECT_EQ(places.emplace(parcel.log.id.barrier, parcel.log.replicas).first->second,
+                  parcel.log.replicas);
+      }
+      CollectorState state{slot, std::vector<Incarnation>(machines.size()), true};
+      if (hosts_matter(machines)) state.slot_hosts = machines;
+      writer.on_reply(slot, {.state = state}, now);
+    }
+  }
+  return places;
+}
+
+void open_twenty(Writer& writer) {
+  for (std::uint64_t id = 0; id < 20; ++id) writer.open(BarrierId{id}, {std::to_string(id)});
+  writer.close_all();
+}
+
+TEST(Placement, GoesByMachinesThoughTheirAddressesDiffer) {
+  const std::vector<std::string> machines{"a", "a", "a", "d", "e"};
+  Writer writer({RunId{1}, "run"}, NodeId{0}, {"a", "b", "c", "d", "e"}, 10);
+  open_twenty(writer);
+  const auto places = places_after_replies(writer, machines);
+  EXPECT_EQ(places.size(), 20U);
+  for (const auto& [barrier, replicas] : places) EXPECT_EQ(count_hosts(replicas, machines), 3U);
+}
+
+TEST(Placement, ASuccessorMovesOnlyLogsOfWhichNoCollectorKnows) {
+  const std::vector<std::string> listed{"a", "b", "a", "c", "a"};
+  const std::vector<std::string> before{"a", "a", "a", "b", "c"};
+  const std::vector<std::string> after{"a", "d", "a", "b", "c"};
+  for (const bool was_answered : {true, false}) {
+    MemoryRedoLog redo;
+    Writer first({RunId{1}, "run"}, NodeId{0}, listed, 10);
+    first.succeed(redo);
+    open_twenty(first);
+    EXPECT_EQ(first.spool().parcels.size(), 20U);
+    const auto told =
+        was_answered ? places_after_replies(first, before) : std::map<BarrierId, Replicas>();
+    Writer second({RunId{1}, "run"}, NodeId{0}, listed, 10);
+    second.succeed(redo);
+    const auto places = places_after_replies(second, after);
+    EXPECT_EQ(places.size(), 20U);
+    for (const auto& [barrier, replicas] : places) {
+      EXPECT_EQ(replicas, was_answered ? told.at(barrier) : place({RunId{1}, barrier}, after));
+    }
+  }
+}
+
 TEST(Writer, StepsAreNotCountedAsGenerations) {
   constexpr BarrierId kSteps{2};
   Writer writer = writer_of(10);

@@ -78,6 +78,11 @@ void examine_memory(Findings& findings) {
   if (largest.rlim_cur < sizeof(timeline::Segment)) {
     throw BadInput("`ulimit -f` is too low for a rank's shared memory; raise it");
   }
+  // A rank needs more than this, unless it can raise its limit.
+  getrlimit(RLIMIT_AS, &largest);
+  if (largest.rlim_max < timeline::kRoomForSegments * timeline::kMappedByProbeBytes) {
+    throw BadInput("the hard `ulimit -v` is too low for a rank to be recorded; raise it");
+  }
   constexpr const char* kWhat = "cannot make shared memory";
   const Fd file(checked(memfd_create("lastin-doctor", MFD_CLOEXEC | MFD_ALLOW_SEALING), kWhat));
   checked(ftruncate(file.get(), sizeof(timeline::Segment)), kWhat);

@@ -58,12 +58,15 @@ std::string given_among(const Variables& settings) {
 
 // Gives the job's last run and whether the store took its note, or "" if there was none.
 std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termination& ending) {
-  await_job_holders(job_dir);
+  const bool goes_on = !await_job_holders(job_dir) && ending.status == 0;
   const std::vector<PublishedRun> runs = published_runs(job_dir);
   bool answered = true;
   for (const PublishedRun& run : runs) {
     // A script may have moved or removed it, and a note would leave an empty run in its place.
     if (run.has_own_folder && !JobFolder::of(setup.settings().store, run.info.id).exists())
+      continue;
+    // It was started in the background, and its collectors do not end with this process.
+    if (goes_on && &run == &runs.back() && (run.has_own_folder || setup.has_standing_collectors()))
       continue;
     // A script's earlier programs are not to blame for its status.
     const bool failed = ending.status != 0 && &run == &runs.back();

@@ -77,8 +77,7 @@ std::uint64_t hash_of_namespace(const char* link) {
 // raised by as much. If it cannot be, what the program will need is not known, and it keeps most of
 // the rest.
 bool make_address_space() {
-  // With the watchdog's stack, and one for its signal.
-  const rlim_t needed_bytes = sizeof(timeline::Segment) + with_thread_local_data(16 << 20);
+  const rlim_t needed_bytes = with_thread_local_data(timeline::kMappedByProbeBytes);
   rlimit limit{};
   if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return true;
   const rlimit raised{limit.rlim_cur + needed_bytes, limit.rlim_max};
@@ -86,7 +85,7 @@ bool make_address_space() {
   const rlim_t mapped =
       std::strtoull(start_of("/proc/self/statm").data(), nullptr, 10) * getpagesize();
   errno = ENOMEM;
-  return mapped + 4 * needed_bytes <= limit.rlim_cur;
+  return mapped + timeline::kRoomForSegments * needed_bytes <= limit.rlim_cur;
 }
 
 // An agent maps all its ranks' timelines, under their hard `ulimit -v`. Where that would not hold a

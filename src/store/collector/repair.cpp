@@ -31,16 +31,10 @@ void remove_database(const fs::path& path) {
   fs::remove(path);
 }
 
-// SQLite reports a failed read as damage, so the first report is not believed.
 template <class... File>
-std::unique_ptr<SqliteDisk> open_damaged(const fs::path& dir, File... file) {
-  for (int tries = 2; tries > 0; --tries) {
-    try {
-      return std::make_unique<SqliteDisk>(dir, file..., SqliteDisk::Access::read);
-    } catch (const DiskCorrupt&) {
-      continue;
-    }
-  }
+std::unique_ptr<SqliteDisk> open_damaged(const fs::path& dir, File... file) try {
+  return std::make_unique<SqliteDisk>(dir, file..., SqliteDisk::Access::read);
+} catch (const DiskCorrupt&) {
   return nullptr;
 }
 

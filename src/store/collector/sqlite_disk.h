@@ -65,6 +65,8 @@ class SqliteDisk final : public Disk {
   using Statement = std::unique_ptr<sqlite3_stmt, Close>;
 
   void connect(const std::string& uri);
+  [[nodiscard]] int failed_call() const;
+  void refuse_if_unread() const;
   void check(int status) const;
   bool read_bytes(std::span<unsigned char> into, std::int64_t at);
   void check_header();

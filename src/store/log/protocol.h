@@ -26,6 +26,8 @@ struct CollectorState {
   std::uint64_t twins = 0;
   // Standing collectors' hosts by slot, as their own list names them. Empty unless that matters.
   std::vector<std::string> slot_hosts;
+  // Never sent. A reader has this from a database's file, which cannot show that it is old.
+  bool may_be_old = false;
 
   // Whether a copy here and a copy there are two copies. If each knows the other's present
   // incarnation, then either one's successor must catch up on what both had.
@@ -169,6 +171,7 @@ struct Reply {
   std::vector<LogId> orphans;
   // With slot_hosts: how far a collector on another host has been seen to hold the slices' logs.
   std::vector<Sighting> elsewhere;
+  bool lacks_job = false;  // Never sent. A job's folder in this store could not be read.
 
   [[nodiscard]] const Slice* find(LogId log) const;
   [[nodiscard]] bool shows_damage() const;

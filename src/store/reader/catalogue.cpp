@@ -84,6 +84,10 @@ Catalogue catalogue_so_far(const Poll& poll) {
   const auto is_away = [](const Poll::Voter& voter) { return !voter.reply; };
   catalogue.may_lack_runs =
       poll.voters().size() > kReplicas && std::ranges::count_if(poll.voters(), is_away) > 1;
+  const auto lacks_job = [](const Poll::Voter& voter) {
+    return voter.reply && voter.reply->lacks_job;
+  };
+  if (std::ranges::count_if(poll.voters(), lacks_job) > 1) catalogue.may_lack_runs = true;
   return catalogue;
 }
 

@@ -55,6 +55,7 @@ Outcome FolderChannel::read_disk(Slot slot, const Request& query) try {
     const std::string host = archive.identity().value_or(Identity{}).host;
     reply = answer(archive, query);
     reply.state = disk_state(slot, true, host);
+    reply.state.may_be_old = true;
     if (reply.problem.empty() && archive.has_loss_mark()) reply.problem = kLostRows;
   });
   return {slot, std::move(reply)};

@@ -134,17 +134,16 @@ void require_sign_of_end(const JobFolder& job, const RunInfo& run, Vouched vouch
 void require_end(Channel& channel, const RunInfo& run, Vouched vouched) {
   const Catalogue catalogue = read_catalogue(channel, run.id);
   const auto known = catalogue.runs.find(run.id);
-  if (known != catalogue.runs.end() && known->second.has_launchers_note()) return;
+  const auto closed = [](const auto& log) { return log.second.progress().closed; };
+  const bool all_closed = !catalogue.logs.empty() && std::ranges::all_of(catalogue.logs, closed);
+  // A note alone is no proof, since a job can outlive the command that started it.
+  if (all_closed && known != catalogue.runs.end() && known->second.has_launchers_note()) return;
   const Hearing hearing = listen_for(channel, run);
   if (hearing == Hearing::heard) throw still_recording(run);
   if (hearing == Hearing::fell_silent || vouched == Vouched::yes) return;
   if (known != catalogue.runs.end() && known->second.note) return;
   if (!catalogue.doubt.empty()) throw Unsure(catalogue.doubt);
-  const auto closed = [](const auto& log) { return log.second.progress().closed; };
-  if (known == catalogue.runs.end() ||
-      (!catalogue.logs.empty() && std::ranges::all_of(catalogue.logs, closed))) {
-    return;
-  }
+  if (known == catalogue.runs.end() || all_closed) return;
   throw Unsure(
       fmt::format("the collectors have not heard from run {} since they started, and cannot tell "
                   "whether it was killed or is suspended; if you know that it is gone, add --force",
@@ -152,7 +151,6 @@ void require_end(Channel& channel, const RunInfo& run, Vouched vouched) {
 }
 
 void require_end(const JobFolder& job, const RunInfo& run, Vouched vouched) {
-  if (has_launchers_note(job)) return;
   // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
   if (has_collectors(job, 5 * kSecond)) throw still_recording(run);
   require_sign_of_end(job, run, vouched);

@@ -38,8 +38,17 @@ Generation Quorum::top() const {
   return copies_.empty() ? final_end() : std::max(final_end(), end_of(copies_[0]));
 }
 
+bool Quorum::has_lone_entries() const {
+  return run_.note && top() > final_end() &&
+         std::ranges::any_of(copies_, [](const Copy& copy) { return copy.state.may_be_old; });
+}
+
+std::optional<Generation> Quorum::ceiling() const {
+  return ceiling_ && has_lone_entries() ? std::max(*ceiling_, top()) : ceiling_;
+}
+
 bool Quorum::in_doubt() const {
-  return !(final_ && final_->closing) && !(ceiling_ && *ceiling_ <= final_end());
+  return !(final_ && final_->closing) && !(ceiling_ && *ceiling() <= final_end());
 }
 
 Progress Quorum::progress() const {

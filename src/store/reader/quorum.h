@@ -22,7 +22,9 @@ class Quorum {
   [[nodiscard]] const std::optional<Extent>& final() const { return final_; }
   [[nodiscard]] Generation final_end() const { return final_ ? final_->end : log_.info.first; }
   // When the call began, nothing from here on was saved: two replicas that are sure lacked it.
-  [[nodiscard]] std::optional<Generation> ceiling() const { return ceiling_; }
+  [[nodiscard]] std::optional<Generation> ceiling() const;
+  // Whether the run is over, and a disk that may be old lacks what another has.
+  [[nodiscard]] bool has_lone_entries() const;
   // The furthest that any replica has been seen to reach.
   [[nodiscard]] Generation top() const;
 

@@ -20,6 +20,13 @@ Replicas in_turn(const Log& log, Generation near) {
   return order;
 }
 
+std::string lone_entries_doubt(const Log& log) {
+  return fmt::format(
+      "only one disk has the last records of barrier {}, and another may have lost them; `lastin "
+      "verify --repair` gives them to a second",
+      log.info.name);
+}
+
 // Has what only the furthest replica holds copied to the second furthest, and also to the third if
 // the second fails or is slow. It never blocks: its requests ride on a poll of the extents.
 class Copier {
@@ -127,7 +134,9 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
   Progress progress = quorum.progress();
   if (in_doubt()) {
     poll.give_up();
-    progress.doubt = poll.doubt(fmt::format("barrier {}", log.info.name));
+    progress.doubt = quorum.has_lone_entries() && quorum.copies().size() == kReplicas
+                         ? lone_entries_doubt(log)
+                         : poll.doubt(fmt::format("barrier {}", log.info.name));
   }
   return progress;
 }

@@ -144,6 +144,7 @@ std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {
     if (outcome.reply) {
       std::ranges::move(share.runs, std::back_inserter(outcome.reply->runs));
       std::ranges::move(share.orphans, std::back_inserter(outcome.reply->orphans));
+      outcome.reply->lacks_job = !share.problem.empty();
       // An inspection's problem would be taken for the collector's own.
       if (outcome.reply->problem.empty() && !outcome.reply->health)
         outcome.reply->problem = share.problem;

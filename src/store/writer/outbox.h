@@ -26,6 +26,7 @@ struct LogTail {
   std::vector<Entry> entries;
   LogEnd end;
   bool closed = false;
+  bool placed = true;  // Or else its replicas are a guess, of which no collector knows.
 };
 
 class Outbox {

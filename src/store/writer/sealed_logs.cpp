@@ -7,7 +7,8 @@
 namespace lastin {
 
 auto fields(codec::Is<LogTail> auto& v) {
-  return std::tie(v.log, v.oldest, v.entries, v.end.generation, v.end.triggered_ns, v.closed);
+  return std::tie(v.log, v.oldest, v.entries, v.end.generation, v.end.triggered_ns, v.closed,
+                  v.placed);
 }
 auto fields(codec::Is<TotalsEnd> auto& v) { return std::tie(v.nodes, v.time_ns); }
 
@@ -63,11 +64,13 @@ bool SealedLogs::take_once(const TotalsWindow& window) {
   return true;
 }
 
-void SealedLogs::note(const Outbox& outbox) {
+void SealedLogs::note(const Outbox& outbox, bool placed) {
   const auto known = tails_.find(outbox.log().id.barrier);
   const bool is_new = known == tails_.end();
-  if (!is_new && known->second.end.generation == outbox.sealed()) return;
+  if (!is_new && known->second.end.generation == outbox.sealed() && known->second.placed == placed)
+    return;
   LogTail change = outbox.tail(is_new ? Generation{} : known->second.end.generation);
+  change.placed = placed;
   changes_.bytes(encode_change(change));
   apply(std::move(change));
 }

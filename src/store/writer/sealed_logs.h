@@ -23,7 +23,7 @@ class SealedLogs {
 
   [[nodiscard]] const std::map<BarrierId, LogTail>& tails() const { return tails_; }
   // Takes in what the outbox has sealed and released since the last call.
-  void note(const Outbox& outbox);
+  void note(const Outbox& outbox, bool placed);
   // False for a window of nodes' totals that has been taken before. Each must come in the same
   // pieces again, and each node's in order.
   bool take_once(const TotalsWindow& window);

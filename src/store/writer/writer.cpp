@@ -31,7 +31,7 @@ Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::si
     : run_{std::move(run)},
       heartbeat_(Heartbeat{run_.info.id, node}),
       hosts_(std::move(hosts)),
-      placing_(hosts_.size() > kReplicas && hosts_matter(hosts_)),
+      placing_(hosts_.size() > kReplicas),
       buffer_records_(std::max<std::size_t>(buffer_records, 1)),
       batch_records_(batch_records),
       peers_(hosts_.size()) {}
@@ -60,10 +60,12 @@ bool Writer::may_have_rival(const BarrierInfo& info) const {
 
 void Writer::place_all(const CollectorState& state) {
   if (!state.slot_hosts.empty()) hosts_ = state.slot_hosts;
-  if (!std::exchange(placing_, false)) return;
-  for (auto& [barrier, log] : logs_) {
-    log.outbox.move_to(place(log.outbox.log().id, hosts_));
-    for (const Slot slot : log.outbox.log().replicas) peers_[raw(slot)].used = true;
+  if (!state.caught_up) return;  // It may not know its peers' machines yet.
+  placing_ = false;
+  for (const BarrierId barrier : std::exchange(unplaced_, {})) {
+    Outbox& outbox = *find(barrier);
+    outbox.move_to(place(outbox.log().id, hosts_));
+    for (const Slot slot : outbox.log().replicas) peers_[raw(slot)].used = true;
   }
 }
 
@@ -77,6 +79,7 @@ void Writer::open(BarrierId barrier, const BarrierInfo& info) {
   if (opened_.contains(barrier)) return;
   const LogId id{run_.info.id, barrier};
   add_log({id, info, place(id, hosts_)});
+  if (placing_) unplaced_.insert(barrier);
 }
 
 Outbox& Writer::add_log(const Log& log) {
@@ -91,14 +94,17 @@ Outbox& Writer::add_log(const Log& log) {
 }
 
 void Writer::succeed(RedoLog& redo) {
-  for (const auto& [barrier, tail] : sealed_.emplace(redo).tails()) add_log(tail.log).resume(tail);
+  for (const auto& [barrier, tail] : sealed_.emplace(redo).tails()) {
+    add_log(tail.log).resume(tail);
+    if (!tail.placed) unplaced_.insert(barrier);
+  }
 }
 
 void Writer::write_ahead() {
   if (!sealed_) return;
   // A successor records again what was not sealed, and would count it in a second window.
   if (std::exchange(has_new_path_totals_, false)) seal();
-  for (const auto& [barrier, log] : logs_) sealed_->note(log.outbox);
+  for (const auto& [barrier, log] : logs_) sealed_->note(log.outbox, !unplaced_.contains(barrier));
   sealed_->commit();
 }
 

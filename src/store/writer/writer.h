@@ -18,8 +18,8 @@ inline constexpr Nanos kSilence = 3 * kHeartbeatPeriod;
 
 class Writer {
  public:
-  // `hosts` has the collectors' hosts, in any order. If that could matter, logs are placed only
-  // once a collector has said which slot is on which.
+  // `hosts` has the collectors' hosts, in any order. With more than three, logs are placed only
+  // once a collector has said which slots share a machine. A log that has been placed stays.
   Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records,
          std::size_t batch_records = kBatchRecords);
   // Sends what spool() gave. Throws BadInput if that was meant for more collectors.
@@ -112,7 +112,8 @@ class Writer {
   std::optional<Heartbeat> heartbeat_;  // Without what is in the next.
   std::map<BarrierId, Waiting> waiting_;
   std::vector<std::string> hosts_;
-  bool placing_ = false;  // Their order is not known yet.
+  bool placing_ = false;          // Their order is not known yet.
+  std::set<BarrierId> unplaced_;  // No collector has been told of these.
   std::vector<std::string> disputed_;
   std::size_t buffer_records_ = 0;
   std::size_t batch_records_ = 0;
