@@ -4,10 +4,11 @@ import signal
 
 import pytest
 
-from bench.mpi.jobs import OPENMPI
+from bench.mpi.jobs import OPENMPI, PROGRAMS
 from conftest import json_lines, wait_until
 from edge_jobs import agent_of, ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from perf_sites import site  # noqa: F401
 from test_mpi_harmless import build_plain
 from whole_job import suspended
 
@@ -143,3 +144,34 @@ def test_an_openmp_thread_that_hangs_has_its_function(lastin):
     program = build_plain(lastin.folder / "program", "stuck_worker.c", "-fopenmp")
     start_stalled(lastin, program, "", "auto", ("1", ""))
     wait_until(lambda: "read_tile" in lastin.run("status", status=None).stdout, 60, "its stack")
+
+
+def test_a_python_rank_that_hangs_in_a_blocking_call_has_its_function(lastin):
+    start_stalled(lastin, "/usr/bin/python3", PROGRAMS / "stuck.py", "auto", ("1", ""))
+    wait_until(lambda: "stuck.py:9) < <module>" in lastin.run("status", status=None).stdout, 60,
+               "its line")
+
+
+@pytest.mark.parametrize("site", ["all"], indirect=True)
+@pytest.mark.parametrize("how", ["sleep", "after_waits", "spin"])
+def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(
+        lastin, site, how):  # noqa: F811
+    spins = how == "spin" and site.access != "none"
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", f"-DSPINS={spins:d}")
+    hung = kill(lastin, start_stalled(lastin, program, how, "udp", ("1", "")))["hang"]["groups"][0]
+    assert hung["state"] == ("running" if spins else "blocked")
+    assert "freeze" in [frame["function"] for frame in hung["stack"]]
+
+
+def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
+    def hang_of_over(length_ns):
+        return wait_until(lambda: [row for row in status_rows(lastin, "hang")
+                                   if row["duration_ns"] > length_ns], 60, "further looks")[0]
+
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", "-DSPINS=0")
+    job = start_stalled(lastin, program, "late", "auto", ("2", ""))
+    before_ns = hang_of_over(1.5e9)["duration_ns"]
+    for rank in ranks_of(job, "program"):
+        if rank.environ()["OMPI_COMM_WORLD_RANK"] != "2":
+            rank.send_signal(signal.SIGUSR1)
+    assert hang_of_over(2.5 * before_ns + 1e9)["held_up_by"] == "2"

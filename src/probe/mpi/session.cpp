@@ -10,6 +10,7 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/fatal_signals.h"
+#include "probe/mpi/helper_restart.h"
 #include "probe/mpi/last_meetings.h"
 #include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
@@ -49,11 +50,14 @@ Stage stage = Stage::apart;
 constinit LastMeetings meetings;
 int own_rank = 0;
 bool leads_host = false;
+std::uint64_t ranks_here = 0;
 bool had_no_generation = false;  // On any rank, when they met.
 bool callbacks_go_on = false;
 bool agent_awaits_ranks = false;  // When MPI_Finalize gave up waiting for it.
 bool world_began = false;
-pid_t ended_mpi_session = 0;  // The process that did, and not a child that it forks.
+// The processes that did. A child has copies of these, and may have run no handler of fork().
+pid_t joined_process = 0;
+pid_t ended_mpi_session = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
@@ -131,6 +135,7 @@ bool join(const RankTree& world, int tries) {
   const Buffer<char> verdict =
       world.broadcast(text_of(asked ? receive_from_agent() : Buffer<char>(0)));
   leads_host = welcome.leader == static_cast<std::uint32_t>(world.rank());
+  ranks_here = welcome.ranks_here;
   const bool leads = world.rank() != 0 && leads_host;
   if (!all_are(world, !verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))),
                kSilent)) {
@@ -173,6 +178,7 @@ void outlast_other_ranks(int status) {
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
+  if (joined_process != getpid()) return;
   const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
   if (stop_recording(how) && is_in_slurm_step()) {
     wait_at_end_of_exit([](int /*status*/) { await_agent(kEndInStepLimitMs); });
@@ -204,6 +210,7 @@ AgentEnd finish_recording() {
   if (process.recording) {
     pending.each_key([](std::uint64_t request) { pending.find(request)->forget(); });
     communicators.free_all();
+    await_restarted_helpers();
   }
   const AgentEnd end = leave(Ending::finalized, kFinalizeLimitMs);
   agent_awaits_ranks = end == AgentEnd::awaits_ranks;
@@ -269,6 +276,7 @@ void begin_session() {
     return give_up_agent();
   }
   stage = Stage::joined;
+  joined_process = getpid();
   own_rank = world.rank();
   meetings.prepare(own, end_session);
 
@@ -278,7 +286,7 @@ void begin_session() {
     watch_signal_actions();
     wait_at_fatal_signals(before_death_in_step);
   }
-  await_agents_start();
+  await_agents_start(ranks_here);
   // Those take some hosts far longer than others, which must not make them late for the first step.
   std::ignore = RankTree(own).first_with(false);
   pthread_atfork(nullptr, nullptr, [] {
@@ -290,6 +298,7 @@ void begin_session() {
   communicators.add_world(world.size(),
                           {timeline::Origin::world, timeline::kOtherOps, process.system.ticks()});
   Thread::for_call(nullptr);
+  restart_helpers_if_killed();
 }
 
 void before_finalize() {

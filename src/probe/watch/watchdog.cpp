@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <tuple>
+#include <utility>
 
 #include "base/start.h"
 #include "os/above_standard.h"
@@ -31,6 +32,7 @@ constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the ag
 constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
 // By then the signal of the latest look has come, even at 100 ticks a second.
 constexpr int kHoldSignalMs = 12;
+constexpr std::uint64_t kSocketClosed = ~std::uint64_t{0};  // No sampler's event has that.
 
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
@@ -38,6 +40,7 @@ struct Alarm {
   // Of the stretch that was last looked at while on time, and since when it has waited for files.
   std::uint64_t due_ticks = 0;
   std::uint64_t on_file_ticks = 0;
+  std::uint64_t call_due_ticks = 0;  // Of the long call that was last looked at.
 };
 
 struct Watchdog {
@@ -45,15 +48,26 @@ struct Watchdog {
   int alarms = -1;  // Apart from the other events, since the agent waits for these too.
   int events = -1;
   std::atomic<bool> running = false;
+  std::atomic<void (*)()> on_closed = nullptr;
   std::array<Alarm, Watched::kThreads> by_lane{};
   std::atomic<std::uint64_t> paid_until_ticks = 0;  // When the looks so far will have been earned.
   std::atomic<std::uint32_t> wanted_seen = 0;
 };
 constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
-// Returns in how long to look again, or 0 for never.
+// These return in how long to look again, or 0 for never.
+std::uint64_t look_at_call(std::uint16_t lane, const Progress& progress) {
+  cancel_signals(lane);
+  const std::uint64_t ms = watchdog.setup.ticks_per_ms;
+  const std::uint64_t now = watchdog.setup.ticks();
+  const std::uint64_t due = progress.due_ticks;
+  if (now + ms < due + kLongCallMs * ms) return due + kLongCallMs * ms - now;
+  const bool is_first = std::exchange(watchdog.by_lane[lane].call_due_ticks, due) != due;
+  return sample_long_call(lane, is_first) ? (now - due) / 2 : 0;
+}
+
 std::uint64_t look(std::uint16_t lane, const Progress& progress) {
-  if (progress.in_call()) return cancel_signals(lane), 0;
+  if (progress.in_call()) return look_at_call(lane, progress);
   const std::uint64_t ms = watchdog.setup.ticks_per_ms;
   const std::uint64_t now = watchdog.setup.ticks();
   const std::uint64_t due = progress.due_ticks;
@@ -96,6 +110,10 @@ void* run_watchdog(void* /*unused*/) {
       watchdog.setup.shared->continued.push(watchdog.setup.ticks());
       continue;
     }
+    if (rung.data.u64 == kSocketClosed) {
+      watchdog.on_closed.load()();
+      continue;
+    }
     if (rung.data.u64 != 0) {
       collect_samples(rung.data.u64, (rung.events & EPOLLHUP) != 0);
       continue;
@@ -109,7 +127,10 @@ void* run_watchdog(void* /*unused*/) {
     if (progress == nullptr || !watchdog.running) continue;
     const std::uint32_t serial = progress->serial;
     const std::uint64_t again_in_ticks = look(lane, *progress);
-    if (again_in_ticks != 0 && progress->serial == serial) set_alarm(lane, again_in_ticks);
+    if (again_in_ticks == 0 || progress->serial != serial) continue;
+    set_alarm(lane, again_in_ticks);
+    // That may have replaced the thread's own alarm for its next stretch.
+    if (progress->serial != serial) set_alarm(lane, kLookEveryMs * watchdog.setup.ticks_per_ms);
   }
   stop_sampler();
   close_threads_files();
@@ -138,6 +159,12 @@ void start_watchdog(const Setup& setup) {
 
 void stop_watchdog() {
   if (watchdog.running.exchange(false)) set_alarm(0, 1);
+}
+
+bool when_closed(int socket, void (*react)()) {
+  watchdog.on_closed = react;
+  epoll_event closing{EPOLLRDHUP | EPOLLONESHOT, {.u64 = kSocketClosed}};
+  return watchdog.running && epoll_ctl(watchdog.events, EPOLL_CTL_ADD, socket, &closing) == 0;
 }
 
 bool add_thread(std::uint16_t lane, const Progress& progress) {

@@ -16,11 +16,16 @@ struct Setup {
   // is to be sampled, and the second on that thread if it is running, in a signal handler.
   void (*on_look)(const timeline::Sample::Header&, const Progress&) = nullptr;
   void (*on_signal)() = nullptr;
+  // Also on the watchdog, if that thread is blocked long past its time, and so may never answer.
+  // It has not woken for as long as its CPU clock reads `cpu_ns`.
+  void (*on_blocked)(const timeline::Sample::Header&, std::uint64_t cpu_ns) = nullptr;
 };
 
 // Once in a process. The child of a fork has no watchdog, and must set no alarm.
 void start_watchdog(const Setup& setup);
 void stop_watchdog();
+// Has it call `react` once, when the peer has closed that socket. False if it cannot.
+bool when_closed(int socket, void (*react)());
 
 // For Deadline. `progress` is never destroyed. False if the calling thread cannot be watched.
 bool add_thread(std::uint16_t lane, const Progress& progress);
