@@ -142,11 +142,11 @@ class Union {
       rest_ns -= part_ns;
     };
     if (charge.turn == 1) return rest_ns;
-    for (BarrierCharge* same : std::ranges::equal_range(by_run_, run_key(&charge), {}, run_key)) {
+    for (auto same = std::ranges::lower_bound(by_run_, run_key(&charge), {}, run_key);
+         same != by_run_.end() && run_key(*same) == run_key(&charge) && rest_ns > 0; ++same) {
       // An op that kept a worker has the number of the one that queued.
-      if (charge.culprit.kind != CauseKind::op || same_op(same->culprit.op, charge.culprit.op))
-        hold_against(*same, [&] { return rest_ns; });
-      if (rest_ns == 0) return 0;
+      if (charge.culprit.kind != CauseKind::op || same_op((*same)->culprit.op, charge.culprit.op))
+        hold_against(**same, [&] { return rest_ns; });
     }
     for (auto next = by_time_.begin(); next != by_time_.end() && rest_ns > 0;) {
       const int width = time_key(*next).first;

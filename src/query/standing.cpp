@@ -283,6 +283,7 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   const auto add_own = [&](const TotalsWindow& window) {
     const Span span{window.path->first, window.path->first + window.path->generations};
     slices.spread(window, [&](std::size_t slice, float /*share*/) {
+      if (span.empty()) return;
       Span& known = spans[slice];
       known = known.empty() ? span
                             : Span{std::min(known.from, span.from), std::max(known.end, span.end)};

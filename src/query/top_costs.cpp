@@ -267,14 +267,14 @@ void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
 // trifle.
 void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   constexpr Nanos kTriflePart = 25;
-  if (cost.standing_ns + cost.drift_ns <= cost.lost_ns / kTriflePart) return;
+  const Nanos trifle_ns = cost.lost_ns / kTriflePart;
+  if (cost.standing_ns + cost.drift_ns <= trifle_ns) return;
   std::map<std::uint64_t, double> runs;  // By op.
   for (const auto& [barrier, excess, kind] : charges) {
     const bool is_of_causes = excess.spells.empty() && !excess.drift;
     const Span span = excess.span.within(barrier->span);
     if (barrier->source != cost.source || span.empty() ||
-        (is_of_causes &&
-         excess.excess_ns <= static_cast<double>(known_ns + cost.lost_ns / kTriflePart)))
+        (is_of_causes && excess.excess_ns <= static_cast<double>(known_ns + trifle_ns)))
       continue;
     cost.also_in = cost.also_in.with(span);
     const auto steps = static_cast<std::uint64_t>(runs[excess.op.hash()] += excess.runs);

@@ -201,6 +201,30 @@ std::pair<Period, Nanos> RunTotals::windows_around(Period period) const {
   return {covered, longest_ns};
 }
 
+Period RunTotals::window_at(NodeId node, Nanos time_ns) const {
+  const Piece* alike = nullptr;
+  bool differ = false;
+  const auto is_open = [&](const Piece& piece) {
+    return piece.head.from_ns < time_ns && time_ns <= piece.head.to_ns;
+  };
+  const auto seconds = [](const Piece& piece) {
+    return std::pair(piece.head.from_ns / kSecond, piece.head.to_ns / kSecond);
+  };
+  for (const Piece& piece : of_nodes_) {
+    if (!is_open(piece)) continue;
+    differ = differ || (alike != nullptr && seconds(*alike) != seconds(piece));
+    alike = &piece;
+  }
+  // Hosts' windows mostly agree, and then need not be decoded.
+  if (alike != nullptr && !differ) return Period::of(alike->head);
+  for (const Piece& piece : of_nodes_) {
+    if (is_open(piece) &&
+        std::ranges::count(decode_totals(piece.bytes).rows, node, &OpTotals::node) > 0)
+      return Period::of(piece.head);
+  }
+  return {std::max<Nanos>(time_ns - 1, 0), time_ns};
+}
+
 void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const {
   std::vector<const Piece*> pieces;
   for (const Piece& piece : of_nodes_) {
@@ -216,7 +240,7 @@ CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span s
 
 CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTotals& totals)
     : source_(stretches[0].source),
-      has_nodes_(totals.has_nodes()),
+      totals_(&totals),
       span_(stretches[0].span),
       whole_(stretches[0].whole),
       touched_(stretches[0].touched),
@@ -300,9 +324,9 @@ void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
   PathShares like = shares_like(span, stored);
   const bool summarised = like.all().empty();
   // The nodes' totals are held against the path's nodes, which summaries do not have.
-  const std::uint64_t most = !summarised  ? kMostRecordsRead
-                             : has_nodes_ ? UINT64_MAX
-                                          : kMostUnsummarised;
+  const std::uint64_t most = !summarised            ? kMostRecordsRead
+                             : totals_->has_nodes() ? UINT64_MAX
+                                                    : kMostUnsummarised;
   if (span.size() <= most) return read_records(span, like);
 
   const Period period = period_of(source_, span);
@@ -363,8 +387,6 @@ std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period a
 }
 
 void CriticalPath::take_last_delays(TotalsWindow& window, const TakeWindow& take) const {
-  // A node's own window ends a little after its time, and may still hold a run that ends so soon.
-  constexpr Nanos kLateEndNs = 20 * kMilli;
   std::vector<PathTotals>& rows = window.path->rows;
   if (std::ranges::none_of(rows, [](const PathTotals& row) { return row.caused_ns > 0; })) return;
   const auto split_off = [&](const Record& record) {
@@ -377,12 +399,11 @@ void CriticalPath::take_last_delays(TotalsWindow& window, const TakeWindow& take
       if (row == rows.end() || charge.folded) continue;
       const Nanos part_ns = std::min(row->caused_ns, charge.culprit.excess_ns);
       row->caused_ns -= part_ns;
-      TotalsWindow own{std::max<Nanos>(charge.period.to_ns - kLateEndNs, 0),
-                       charge.period.to_ns,
-                       {window.ops[row->op]}};
+      const Period booked = totals_->window_at(row->node, charge.period.to_ns);
+      TotalsWindow own{booked.from_ns, booked.to_ns, {window.ops[row->op]}};
       own.path = {source_.barrier(),
                   record.generation,
-                  1,
+                  0,
                   {window.path->kinds[row->op]},
                   {{.node = row->node, .caused_ns = part_ns}}};
       take(own);

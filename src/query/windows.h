@@ -63,6 +63,8 @@ class RunTotals {
   void each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const;
   // What those of one period cover together, and the length of the longest.
   [[nodiscard]] std::pair<Period, Nanos> windows_around(Period period) const;
+  // The one in which a run of the node is booked if it ends then.
+  [[nodiscard]] Period window_at(NodeId node, Nanos time_ns) const;
   // Those that end after that time, the latest first.
   void each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const;
 
@@ -103,7 +105,7 @@ class CriticalPath {
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
   // In no order. Each has a `path`. A window ends with the first generation past its time, so that
   // one's delays often end in the nodes' next windows. If the caller is to divide it by time, those
-  // come as windows of their own.
+  // come apart, each with the time of the node's window and no generations.
   void each_window(const TakeWindow& take,
                    const std::function<bool(Period)>& is_divided = {}) const;
 
@@ -123,7 +125,7 @@ class CriticalPath {
   void read_records(Span span, const PathShares& like);
 
   Source source_;
-  bool has_nodes_;
+  const RunTotals* totals_;
   Span span_;
   Span whole_;  // These two as in ExactStretch.
   Span touched_;
