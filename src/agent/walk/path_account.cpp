@@ -13,6 +13,17 @@ constexpr std::uint64_t kMostStagesOfAStep = 4;
 
 }  // namespace
 
+bool PathAccount::has_steps_work(const Record& record, const Walked& walked,
+                                 const PlaceAccount& place) {
+  if (place.steps_work == nullptr) return false;
+  double work_ns = 0;
+  for (const PathShare& share : walked.shares.all()) {
+    if (share.kind == PathKind::op && place.steps_work->has(share.op) && !place.usual.has(share.op))
+      work_ns += share.path_ns;
+  }
+  return 4 * work_ns > SeldomWork::unexplained_ns(record);
+}
+
 // Tells a solver from steps as main_loop.h does. Null unless it is one.
 const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& walked,
                                             PlaceAccount& place, std::uint64_t call_before) {
@@ -70,6 +81,9 @@ void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* 
     count_until(row_of(i));
     PlaceAccount& place = place_of(i);
     const UsualPath* lead_in = learn_lead_in(record, walked[i], place, last_call_);
+    if (lead_in != nullptr && lead_in->known()) place.steps_work = lead_in;
+    // After another call, such as an output's, it is known by its ops.
+    if (lead_in == nullptr && has_steps_work(record, walked[i], place)) lead_in = place.steps_work;
     unexplained.emplace_back(i, lead_in != nullptr ? lead_in : &place.usual);
   }
   count_until(columns.size());

@@ -77,8 +77,10 @@ class PathAccount {
     double skimmed_ns = 0;
     UsualPath usual;
     std::map<std::uint64_t, LeadIn> lead_ins;  // By the hash of the call before.
+    const UsualPath* steps_work = nullptr;     // Of the latest of those that was a solver's.
   };
 
+  static bool has_steps_work(const Record& record, const Walked& walked, const PlaceAccount& place);
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
                                  std::uint64_t call_before);
   void add_walked(const Record& record, const Walked& walked, PlaceAccount& place, bool judged);

@@ -78,7 +78,7 @@ void find_sites(SeldomOps& ops, Ranks& host) {
 std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
   std::vector<std::uint64_t> functions;
   each_op_of(rank, [&](timeline::OpIndex /*index*/, const OpKind& kind) {
-    if (kind.to == nullptr || !usual.has(kind.work) || !usual.has(kind.call)) return;
+    if (kind.to == nullptr || !usual.has(kind.work)) return;
     for (const SiteName::Frame& frame : kind.to->frames) {
       const auto place = std::ranges::lower_bound(functions, frame.function);
       if (place == functions.end() || *place != frame.function)
@@ -89,14 +89,16 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
 }
 
 // The op that leads back into the loop also does the work of the usual op that ends there.
-void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank,
-                         const RunClock& clock) {
+// Returns how much that is, of usual ops that the `path` lacks.
+double take_off_usual_work(SeldomOps& ops, const UsualPath& usual, const PathShares& path,
+                           Rank& rank, const RunClock& clock) {
   std::map<const SiteName*, SeldomOp*> once_by_site;
   for (auto& [hash, op] : ops) {
     if (op.site != nullptr && op.runs < 2 && op.path_ns >= kLeastSeldomNs)
       once_by_site[op.site] = &op;
   }
-  if (once_by_site.empty() || ops.size() < 2) return;
+  double moved_ns = 0;
+  if (once_by_site.empty()) return moved_ns;
   each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
     const auto found = once_by_site.find(kind.to);
     if (found == once_by_site.end() || !usual.has(kind.work)) return;
@@ -104,8 +106,11 @@ void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank,
     const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
     if (runs < kLeastPathSamples) return;
     const auto usual_ns = static_cast<double>(clock.length_ns(recent_median_ticks(totals, runs)));
-    found->second->path_ns = std::max(found->second->path_ns - usual_ns, 1.0);
+    const double taken_ns = std::min(usual_ns, found->second->path_ns - 1);
+    found->second->path_ns -= taken_ns;
+    if (std::ranges::count(path.all(), kind.work, &PathShare::op) == 0) moved_ns += taken_ns;
   });
+  return moved_ns;
 }
 
 // The outermost function that much of the time is in, and that no usual op's call is made from.
@@ -308,7 +313,12 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   for (const PathShare& share : shares.all())
     nameless_ns += is_nameless_wait(share) ? share.path_ns : 0;
   const double waited_ns = std::max(std::min(most_ns - seldom.path_ns, nameless_ns), 0.0);
-  const double whole_ns = std::min(left_ns, seldom.path_ns + waited_ns);
+  find_sites(ops, ranks_);
+  Rank& member = ranks_.find(group_->local.front());
+  const double moved_ns = take_off_usual_work(ops, usual, shares, member, clock_);
+  const double whole_ns = std::min(left_ns, seldom.path_ns + waited_ns - moved_ns);
+  // The usual op's time is only a median.
+  if (moved_ns > 0 && whole_ns < std::max<double>(kLeastSeldomNs, moved_ns / 10)) return;
   const double scale = whole_ns / (seldom.path_ns + waited_ns);
   const Blamed parts = split_excess(
       {.excess_ns = busiest.sum_ns, .peers = answer.peers(group_->members.contains(busiest.rank))});
@@ -322,9 +332,6 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   }
   take_from(shares, scale, [&](const PathShare& share) { return is_seldom(share.op); });
   if (waited_ns > 0) take_from(shares, scale * waited_ns / nameless_ns, is_nameless_wait);
-  find_sites(ops, ranks_);
-  Rank& member = ranks_.find(group_->local.front());
-  take_off_usual_work(ops, usual, member, clock_);
   const Label label = common_label(ops, functions_on(usual, member));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const SeldomAnswer::Work& work, double time_ns) {
