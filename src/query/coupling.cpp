@@ -123,8 +123,13 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
   const std::vector<Progress> barriers = source.reader->barriers(source.run->id).whole();
   // A live run's latest window is not stored yet, and must not pass for slack. But a rank that
   // lacks more than one may have done nothing since.
-  const Nanos least_covered_ns = std::ranges::max(ranks, {}, &NodeTimes::covered_ns).covered_ns -
-                                 totals.windows_around(period).second - kSecond;
+  const Nanos lag_ns = totals.windows_around(period).second + kSecond;
+  // All ranks' totals may await `lastin recover`, and their first seconds do not stand for the
+  // rest.
+  const Nanos least_covered_ns =
+      std::max(std::ranges::max(ranks, {}, &NodeTimes::covered_ns).covered_ns,
+               period.length_ns() - lag_ns) -
+      lag_ns;
   std::vector<ComponentTimes> all;
   std::vector<PathOwners> paths;
   for (const Component& component : components) {

@@ -149,6 +149,33 @@ TEST(InAnOutage, TheLargerModelGivesTheMarkedSteps) {
   EXPECT_EQ(FaultedJob(scenario).open().log.info.members.size(), 3U);
 }
 
+// Their steps take 40 ms, and the world meets after each fifth.
+Scenario two_coupled_models() {
+  Scenario scenario = two_models(40 * kMilli, 0);
+  scenario.step.push_back({Verb::allreduce, 100 * kMicro});
+  for (int coupling = 0; coupling < 60; ++coupling)
+    scenario.order.insert(scenario.order.end(), {0, 0, 0, 0, 0, 1});
+  scenario.jitter = 0.01;
+  return scenario;
+}
+
+// So it is after each restart too, since baselines are learnt anew.
+TEST(TheFirstCouplings, NameAnotherComponentsLateRank) {
+  for (const std::uint32_t coupling : {0, 1, 2}) {
+    Scenario scenario = two_coupled_models();
+    scenario.step.resize(3, scenario.step[0]);
+    // Until then the late op has no baseline either.
+    scenario.order.insert(scenario.order.begin(), 30, 2);
+    scenario.delays = {{1 + 30 + 6 * coupling + 2, 4, DelayKind::extra_work, 80 * kMilli}};
+    const Record step =
+        FaultedJob(scenario).saved({"world.split0.rank0"}).at(Generation{30 + 5 * (coupling + 1)});
+    ASSERT_TRUE(step.cause) << coupling;
+    EXPECT_TRUE(step.cause.value().charged_to_node());
+    EXPECT_EQ(step.cause.value().node, NodeId{4});
+    EXPECT_NEAR(step.cause.value().excess_ns(), 80 * kMilli, 5 * kMilli);
+  }
+}
+
 TEST(InAnOutage, ARankThatSleepsAsItWaitsIsNotBlamed) {
   Scenario scenario = busy_halos(1'000);
   scenario.step.back().verb = Verb::allreduce;

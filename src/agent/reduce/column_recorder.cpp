@@ -260,16 +260,6 @@ std::uint32_t ColumnRecorder::add_ties(std::span<const Contender> ties, RecordCo
   return static_cast<std::uint32_t>(columns.ties.size() - before);
 }
 
-// A component's place that follows a coupling is long without a baseline, and again after a
-// restart. Only a walk that knows of its delay looks for it in the other component, so its few runs
-// must do.
-Nanos ColumnRecorder::expected_early_ns(const Usual& usual, const Record& record) const {
-  if (group_.members.size() == placement_.ranks() || usual.samples < 3) return record.duration_ns;
-  // Most may hold delays, and the first may have waited for nothing.
-  const Nanos least_ns = usual.durations.nth_ns(1);
-  return record.duration_ns - least_ns > least_ns / 4 ? least_ns : record.duration_ns;
-}
-
 // For the batch's last row.
 void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties, Usual& usual,
                                  Batch& batch, bool skims, Walker& walker) {
@@ -296,8 +286,8 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   batch.followed.push_back({.unusual = usual.baseline && !ordinary});
   std::uint32_t& chains = batch.walks.emplace_back(Walks{.usual = &usual}).chains;
   const Nanos margin_ns = std::max<Nanos>(record.margin_ns.value_or(0), 0);
-  const Nanos expected_ns = record.usual_ns ? *record.usual_ns : expected_early_ns(usual, record);
-  const Nanos slow_ns = std::max<Nanos>(record.duration_ns - expected_ns, 0);
+  const Nanos slow_ns =
+      std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
   const std::uint32_t links = skims && !ordinary ? kLinksInOverload
                               : slow             ? kLinksIfSlow
                                                  : kLinksIfOrdinary;

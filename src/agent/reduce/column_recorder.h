@@ -97,7 +97,6 @@ class ColumnRecorder {
   std::uint32_t add_ties(std::span<const Contender> ties, RecordColumns& columns);
   void lose(std::uint64_t count, const std::string& reason);
   Depth choose_depth(Usual& usual, RunTime triggered);
-  [[nodiscard]] Nanos expected_early_ns(const Usual& usual, const Record& record) const;
   void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
                    bool skims, Walker& walker);
   // Null if it has been given up. Otherwise with its place among the batch's walked records.

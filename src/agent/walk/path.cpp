@@ -299,6 +299,13 @@ Nanos Path::named_ns() const {
   return sum_ns;
 }
 
+Nanos Path::time_on_ns(const NodeSet& ranks) const {
+  Nanos sum_ns = folded() && ranks.contains(links_[most_links_ - 1].node) ? fold_.total_ns : 0;
+  for (const Link& link : links_)
+    sum_ns += ranks.contains(link.node) ? link.duration_ns + link.wait_ns : 0;
+  return sum_ns;
+}
+
 Path::Found Path::finish() && {
   fold_latest();
   const std::size_t count = rank_causes(culprits_);

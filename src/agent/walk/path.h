@@ -55,6 +55,8 @@ class Path {
   [[nodiscard]] Nanos explained_ns() const;
   // The same, without causes of kind `unknown`.
   [[nodiscard]] Nanos named_ns() const;
+  // What those ranks have of it. The fold goes with the last link that is listed.
+  [[nodiscard]] Nanos time_on_ns(const NodeSet& ranks) const;
   [[nodiscard]] const Link& first() const { return links_.front(); }
 
   struct Found {

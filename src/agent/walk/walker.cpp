@@ -182,15 +182,29 @@ void Walker::finish(Walk&& walk) {
     auto first = first_walks_.extract(walk.id);
     if (!first) throw Malformed("a second walk came back that was not begun");
     const bool better = walk.path.named_ns() >= first.mapped().owed_ns;
-    return listener_.on_walked(std::move(better ? walk : first.mapped()));
+    Walk& kept = better ? walk : first.mapped();
+    // The other component's usual ops must not pass for the cause that could not be looked for.
+    const Nanos left_ns = kept.origin.slow_ns - kept.path.explained_ns();
+    if (!better && walk.went_unanswered && left_ns >= kFirstExcessNs)
+      kept.path.charge(cause_of(CauseKind::unknown, kept.path.latest(), left_ns));
+    return listener_.on_walked(std::move(kept));
   }
   if (walk.ordinary) return listener_.on_walked(std::move(walk));
   const bool stays = walk.path.named_ns() < walk.owed_ns;
+  const NodeSet& members = listener_.members(walk.id.barrier);
+  const bool may_go_back = walk.origin.earliest < walk.since && raw(walk.id.generation) > 0 &&
+                           !members.contains(walk.rank);
+  // A place that follows a coupling is long without a baseline, and again after a restart. Any part
+  // of its wait may then be a delay's.
+  if (may_go_back && walk.origin.early) {
+    walk.origin.slow_ns =
+        std::max<Nanos>(walk.triggered - walk.since - walk.path.time_on_ns(members), 0);
+  }
   const Nanos unexplained_ns = walk.unexplained_ns();
-  const bool goes_back = unexplained_ns > 0 && walk.origin.earliest < walk.since &&
-                         !listener_.members(walk.id.barrier).contains(walk.rank);
+  const bool goes_back = may_go_back && unexplained_ns > 0;
   if (!stays && !goes_back) return listener_.on_walked(std::move(walk));
-  if (!stays) walk.owed_ns = walk.path.named_ns() + unexplained_ns / 2;
+  if (!stays)
+    walk.owed_ns = walk.path.named_ns() + (walk.origin.early ? kFirstExcessNs : unexplained_ns / 2);
   const Link& arrival = walk.path.first();
   Wait wait{{.id = walk.id,
              .triggered = walk.triggered,
@@ -204,7 +218,7 @@ void Walker::finish(Walk&& walk) {
              .path = Path(kLinksIfSlow),
              .origin = walk.origin,
              .stays = stays,
-             .members = goes_back ? listener_.members(walk.id.barrier) : NodeSet(),
+             .members = goes_back ? members : NodeSet(),
              .asking_ns = walk.asking_ns}};
   first_walks_.insert_or_assign(wait.walk.id, std::move(walk));
   advance(wait);
@@ -400,6 +414,7 @@ void Walker::on_tick() {
 }
 
 void Walker::do_without_answer(Wait& wait) {
+  wait.walk.went_unanswered = true;
   if (!wait.call.call) return leave_unjudged(wait);
   wait.released = std::max(wait.call.from, wait.walk.since);
   const LaneHistory& lane = ranks_.find(wait.walk.rank).lanes()[wait.walk.lane];
@@ -623,8 +638,9 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   walk.members.encode(out);
   out.varint(walk.owed_ns);
   out.varint(walk.spare_ns);
-  for (const bool flag : {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late,
-                          walk.reached_start, walk.origin.at_mark, walk.origin.early})
+  for (const bool flag :
+       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start,
+        walk.origin.at_mark, walk.origin.early, walk.went_unanswered})
     out.u8(flag ? 1 : 0);
   walk.followed.encode(out);
   walk.path.encode(out);
@@ -659,8 +675,9 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
   walk.spare_ns = length();
-  for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
-                     &walk.reached_start, &walk.origin.at_mark, &walk.origin.early})
+  for (bool* flag :
+       {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
+        &walk.reached_start, &walk.origin.at_mark, &walk.origin.early, &walk.went_unanswered})
     *flag = in.u8() != 0;
   walk.followed = Followed::decode(in);
   walk.path = Path::decode(in);

@@ -49,7 +49,7 @@ struct Walk {
     RunTime earliest;         // When the previous generation that ended at the same op began.
     bool at_mark = false;     // It is a call of lastin_step(), which lies inside an op.
     std::uint32_t hosts = 0;  // Those that its barrier has ranks on.
-    bool early = false;       // `slow_ns` is from too few runs to show that an op seldom runs.
+    bool early = false;       // There is no usual time yet, so `slow_ns` is at most a bound.
   } origin;
   // These two are of a second walk. With the barrier's members, it goes further back until it meets
   // one.
@@ -68,6 +68,7 @@ struct Walk {
       false;  // It has just come to this rank, whose next stretch is listed whatever it is.
   bool began_late = false;  // The arrival's own entries had been overwritten.
   bool reached_start = false;
+  bool went_unanswered = false;  // It has had to do without some agent's answer.
   Followed followed;
   // What other hosts' ranks did beside a short op, which stands for its further runs on that rank.
   // It does not travel.
