@@ -10,8 +10,6 @@ Also, a rank reports a step at its next mark. So in any program, the last step o
 **Fix.** A part that exchanges messages with another in each step, or makes no collective, may go on with any count of its program. The count's ranks are then told again.
 When the wait for a rank is given up, its last step is taken to reach from its last mark to the next rank's first.
 
-**Left.** A part with a collective in each step and no such messages keeps its own count, as a component does.
+**Left.** A part with a collective in each step and no such messages kept its own count: [rows-that-mark-in-turns-count-apart](rows-that-mark-in-turns-count-apart.md).
 
 **Test.** `AGridsRowsMayTakeLongTurnsToMark` in `tests/agent/marked_steps_test.cpp`.
-
-Still open: [rows-that-mark-in-turns-count-apart](rows-that-mark-in-turns-count-apart.md).

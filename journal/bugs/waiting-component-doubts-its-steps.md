@@ -1,6 +1,6 @@
 # waiting-component-doubts-its-steps
 
-Open. Found by a model testing the fixes after 535f446.
+Fixed. Found by a model testing the fixes after 535f446.
 
 **How it showed.** An unmarked ocean waits for an atmosphere that takes four steps to its one. Both make a sum in every step. All 50 of the ocean's steps are right, and each says "Its number may not be the model's: each has several turns of a loop with no collective, which may be the steps".
 
@@ -8,4 +8,6 @@ Open. Found by a model testing the fixes after 535f446.
 
 **Failed attempt.** Counting the other component's collectives on the path ended the doubt only in some runs. It was undone.
 
-**Test.** `test_another_components_steps_are_no_loop_inside_a_step` in `tests/e2e/known/test_readers.py`, which is expected to fail.
+**Fix.** Ops on another component's ranks are no turns of this one's loop. Those are ranks whose own barrier makes the loop's call far more or less often, or never. A grid's other rows make it as often, and still count.
+
+**Test.** `HoldsNoLoopOfMessagesIfThatIsAnotherComponents` in `tests/agent/last_step_test.cpp`.

@@ -20,7 +20,7 @@ constexpr std::uint64_t kGenerationsAtOnce = 32'768;
 StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count, bool at_top) {
   return [&choice, &count, at_top, due = std::optional<Generation>(),
           holds = std::vector<std::optional<bool>>()](const StepBuilder::Asked& asked) mutable {
-    const auto& [site, call, generation, start_ns, end_ns, walked] = asked;
+    const auto& [site, call, generation, start_ns, end_ns, walked, in_earlier_step] = asked;
     if (site >= holds.size()) holds.resize(site + 1);
     std::optional<bool>& known = holds[site];
     if (!known) known = call.name().find(choice.at) != std::string_view::npos;

@@ -150,7 +150,12 @@ void refuse_steps(Reader& reader, const RunInfo& run) {
                     "takes 5 to 60 s of it; {}",
                     run.name, kAdvice));
   }
-  throw NotFound(fmt::format("no time-step loop was found in run {}; {}", run.name, kAdvice));
+  const bool lacks_some = std::ranges::any_of(saved.barriers, [&](const auto& one) {
+    return saved.first_dropped(one.first, {}, one.second.end) < one.second.end;
+  });
+  throw NotFound(fmt::format("no time-step loop was found in run {}{}; {}", run.name,
+                             lacks_some ? ", some of whose generations were dropped" : "",
+                             kAdvice));
 }
 
 Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,

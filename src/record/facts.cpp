@@ -124,7 +124,7 @@ std::string encode_marked_steps(std::span<const MarkedStep> steps) {
     out.zigzag(static_cast<std::int64_t>(step.first - before->last));
     out.varint(step.last - step.first);
     out.id(step.end);
-    out.varint(step.ahead_ns);
+    out.varint(step.end == MarkedStep::End::unmarked ? step.loop_end_ns : step.ahead_ns);
     out.varint(step.ranks);
     before = &step;
   }
@@ -145,7 +145,8 @@ std::vector<MarkedStep> decode_marked_steps(std::string_view piece) {
       throw Malformed("a marked step is out of range");
     step.last = step.first + in.at_most(kLargestFact);
     step.end = in.id(MarkedStep::End::lost);
-    step.ahead_ns = read_fact_ns(in);
+    step.ahead_ns = step.loop_end_ns = 0;
+    (step.end == MarkedStep::End::unmarked ? step.loop_end_ns : step.ahead_ns) = read_fact_ns(in);
     step.ranks = static_cast<std::uint32_t>(in.at_most(kMaxNodes));
   }
   return steps;

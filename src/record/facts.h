@@ -90,6 +90,8 @@ struct MarkedStep {
   End end = End::in_next;
   Nanos ahead_ns = 0;       // From `end_ns` until that rank entered the next generation.
   std::uint32_t ranks = 0;  // That marked it.
+  // Only if it is `unmarked`: when they entered the loop's last call of any kind, or else zero.
+  Nanos loop_end_ns = 0;
   bool operator==(const MarkedStep&) const = default;
 };
 

@@ -173,7 +173,7 @@ LoopCutter::Fed LoopCutter::feed(StepBuilder& builder, StepRange steps,
 }
 
 std::vector<CutPart> LoopCutter::cut(StepRange block) const {
-  StepBuilder builder(rule_.loop.begins.name());
+  StepBuilder builder(rule_.loop.begins.name(), rule_.members);
   const std::uint64_t to_learn = steps_to_learn_from(rule_.step_effort);
   // The first steps are held against those that the guess has seen.
   const std::uint64_t seen = std::max<std::uint64_t>(rule_.loop.steps, 1) - 1;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "steps/loop_choice.h"
+#include "steps/loop_cut.h"
 #include "steps/message_loop.h"
 
 namespace lastin {
@@ -50,10 +51,15 @@ class Guesser {
   std::uint64_t take_in(const Facts& piece);
   void add_candidates();
   bool read_until(Nanos until_ns);
-  [[nodiscard]] bool lacks_much() const;
+  // Some barrier has lost over so many quarters of its generations.
+  [[nodiscard]] bool lacks(std::uint64_t quarters) const;
+  // Then a loop may have turned unseen, or seem to hold what was made on both sides of a gap.
+  [[nodiscard]] bool lacks_much() const { return lacks(1); }
+  [[nodiscard]] bool has_unseen_loop() const;
   [[nodiscard]] Making making_of(const LoopCandidate& candidate) const;
   [[nodiscard]] bool was_made_before(const Label& call) const;
   [[nodiscard]] std::optional<LoopOption> best() const;
+  [[nodiscard]] NodeSet other_components(const LoopOption& option) const;
   [[nodiscard]] bool holds_message_loop(const LoopOption& option) const;
   [[nodiscard]] Generation start_of(const LoopCandidate& candidate) const;
   [[nodiscard]] StepRule rule_of(LoopOption chosen) const;
@@ -166,11 +172,26 @@ bool Guesser::read_until(Nanos until_ns) {
   return true;
 }
 
-// Then a loop may have turned unseen, or seem to hold what was made on both sides of a gap.
-bool Guesser::lacks_much() const {
-  return std::ranges::any_of(candidates_, [](const auto& entry) {
+bool Guesser::lacks(std::uint64_t quarters) const {
+  return std::ranges::any_of(candidates_, [&](const auto& entry) {
     const LoopCandidate& one = entry.second;
-    return 4 * one.saved < 3 * (std::max(one.end, one.seen_end) - one.from);
+    return 4 * one.saved < (4 - quarters) * (std::max(one.end, one.seen_end) - one.from);
+  });
+}
+
+// A call that was counted often, and is in too few saved generations to have been weighed.
+bool Guesser::has_unseen_loop() const {
+  return std::ranges::any_of(candidates_, [&](const auto& entry) {
+    const LoopCandidate& one = entry.second;
+    std::map<std::uint64_t, std::uint64_t> made;  // By the call's hash.
+    for (const CallCounts* counts : run_.barriers.at(one.barrier).counts) {
+      for (const auto& [call, runs] : counts->runs) made[call] += counts->end > one.from ? runs : 0;
+    }
+    return std::ranges::any_of(made, [&](const auto& call) {
+      const auto known = run_.calls.find(call.first);
+      return call.second >= kLeastTurns &&
+             (known == run_.calls.end() || one.calls.times_made(known->second.path) < kLeastTurns);
+    });
   });
 }
 
@@ -212,10 +233,37 @@ std::optional<LoopOption> Guesser::best() const {
                    [&](const LoopCandidate& candidate) { return making_of(candidate); });
 }
 
+// Their own collectives lie between the turns of their loops. A grid's other rows make this one's
+// call, and about as often.
+NodeSet Guesser::other_components(const LoopOption& option) const {
+  const StepRule rule{.loop = option.loop};
+  const LoopCalls calls(run_, rule);
+  const Nanos until_ns = option.on->calls.last_end_until(INT64_MAX);
+  const auto turns_on = [&](const SavedBarrier& barrier) {
+    std::uint64_t turns = 0;
+    for (const CallCounts* counts : barrier.counts) {
+      if (counts->to_ns <= until_ns + kSecond) turns += calls.turns_in(*counts).value_or(0);
+    }
+    return turns;
+  };
+  const std::uint64_t own = turns_on(run_.barriers.at(option.on->barrier));
+  NodeSet others;
+  NodeSet alike;
+  for (const auto& [name, barrier] : run_.barriers) {
+    if (share_ranks(barrier.members, option.on->members) || barrier.counts.empty() ||
+        barrier.counts.front()->to_ns > until_ns)
+      continue;
+    const std::uint64_t theirs = turns_on(barrier);
+    (2 * std::max(own, theirs) > 3 * std::min(own, theirs) ? others : alike).add(barrier.members);
+  }
+  return others.without(alike);
+}
+
 // By the latest generations of the stretch that are most of a step.
 bool Guesser::holds_message_loop(const LoopOption& option) const {
   constexpr std::uint64_t kSampled = 256;
   const LoopCandidate& on = *option.on;
+  const NodeSet others = other_components(option);
   int balance = 0;
   // A barrier that has lost most of its generations was never weighed against this one.
   std::map<std::string, bool, std::less<>> seen;
@@ -230,7 +278,7 @@ bool Guesser::holds_message_loop(const LoopOption& option) const {
   const auto take = [&](const Label& /*call*/, Nanos /*end_ns*/, Generation /*at*/,
                         const Record* walked) {
     if (walked != nullptr && 2 * walked->duration_ns > option.loop.turn_ns())
-      balance += message_loop_turns(*walked, 2, unseen) > 0 ? 1 : -1;
+      balance += message_loop_turns(*walked, 2, unseen, others) > 0 ? 1 : -1;
   };
   run_.read(on.barrier, Generation{raw(on.end) - std::min(kSampled, on.end - on.from)}, on.end,
             Detail::with_chains, {[&](const SavedRows& rows) {
@@ -304,6 +352,10 @@ Guess Guesser::at_end() {
   // A coupler has no loop of its own, but takes part in those of the set-up.
   const bool of_others = !scope_.ranks.empty() && !found->on->members.without(scope_.ranks).empty();
   if ((scope_.after_ns || of_others) && found->loop.covers_ns < least_ns) return {};
+  // The little that is left must not settle a choice between readings.
+  if (lacks_much() && found->loop.covers_ns < kLongestDoubtNs &&
+      (lacks(3) || !found->loop.doubt.empty() || has_unseen_loop()))
+    return {};
   return {rule_of(*found)};
 }
 

@@ -13,7 +13,6 @@
 namespace lastin {
 namespace {
 
-constexpr std::size_t kLeastTurns = 3;
 constexpr std::size_t kSettledTurns = 8;
 constexpr std::size_t kMostStages = 4;
 constexpr std::size_t kMostFixedIterations = 64;
@@ -130,7 +129,10 @@ std::string doubt_about(const Label& rival) {
 class CallHistory::Search {
  public:
   Search(const CallHistory& history, const Making* making)
-      : ends_ns_(history.ends_ns_), details_(history.details_), making_(making) {
+      : ends_ns_(history.ends_ns_),
+        details_(history.details_),
+        gaps_(history.gaps_),
+        making_(making) {
     for (const auto& [name, site] : history.sites_) sites_.emplace_back(site);
     // A loop that reads the input may make more calls than the main one, but is soon over.
     Nanos longest_ns = 0;
@@ -353,6 +355,9 @@ class CallHistory::Search {
     std::vector<Nanos> between_ns;
     const std::size_t stride = outer.at.size() / kMostRuns + 1;
     for (std::size_t i = 1; i < outer.at.size(); i += stride) {
+      // Dropped generations would make a fixed number of turns seem to vary.
+      const auto gap = std::ranges::upper_bound(gaps_, outer.at[i - 1]);
+      if (gap != gaps_.end() && *gap <= outer.at[i]) continue;
       const auto first = std::ranges::lower_bound(inner.at, outer.at[i - 1]);
       const auto end = std::ranges::lower_bound(inner.at, outer.at[i]);
       lengths.push_back(static_cast<std::size_t>(end - first));
@@ -367,8 +372,9 @@ class CallHistory::Search {
     // A few runs of round lengths were asked for, as by one command each. No solver ends so.
     const bool round = lengths.size() < 2 * kSettledTurns &&
                        std::ranges::all_of(lengths, [](std::size_t n) { return n % 10 == 0; });
-    return {median, !round && 4 * usual < 3 * lengths.size(), 20 * empty <= lengths.size(),
-            median_of(std::move(turns_ns)), median_of(std::move(between_ns))};
+    return {median, !round && 4 * usual < 3 * lengths.size(),
+            !lengths.empty() && 20 * empty <= lengths.size(), median_of(std::move(turns_ns)),
+            median_of(std::move(between_ns))};
   }
 
   [[nodiscard]] const CallSite& outermost(const CallSite& inner) const {
@@ -628,6 +634,7 @@ class CallHistory::Search {
   std::vector<std::reference_wrapper<const CallSite>> sites_;
   const std::deque<Nanos>& ends_ns_;
   const std::map<std::uint32_t, Details>& details_;
+  const std::vector<std::uint32_t>& gaps_;
   const Making* making_;  // Null unless the first generation counts from it.
 };
 
@@ -647,6 +654,8 @@ inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& detail
 
 void CallHistory::add(const RecordColumns& columns, std::size_t begin, std::size_t end) {
   if (count_ == 0) from_first_ = raw(columns.first + begin) == 0;
+  if (std::exchange(next_, columns.first + end) != columns.first + begin && count_ > 0)
+    gaps_.push_back(count_);
   std::vector<CallSite*> by_place;
   for (const Place& place : columns.places) by_place.push_back(&site_of(place.call));
   columns.visit(
@@ -699,12 +708,20 @@ std::vector<Nanos> CallHistory::turns_ns(const MainLoop& loop) const {
   return times_ns;
 }
 
+bool CallHistory::has_gap_in(Nanos from_ns, Nanos to_ns) const {
+  const auto gap = std::ranges::partition_point(
+      gaps_, [&](std::uint32_t at) { return at < count_ && ends_ns_[at] <= from_ns; });
+  return gap != gaps_.end() && ends_ns_[*gap - 1] < to_ns;
+}
+
 CallHistory::Nesting CallHistory::nesting(const MainLoop& own, const CallHistory& other,
                                           const MainLoop& slower) const {
   CallHistory both;
   CallSite& inner = both.sites_["inner"] = {own.once};
   CallSite& outer = both.sites_["outer"] = {slower.once};
   const auto add_turn = [&](CallSite& site, Nanos end_ns) {
+    if (has_gap_in(both.last_end_ns_, end_ns) || other.has_gap_in(both.last_end_ns_, end_ns))
+      both.gaps_.push_back(both.count_);
     both.add(site, end_ns, {end_ns - both.last_end_ns_});
   };
   const std::vector<Nanos> outer_ns = other.turns_ns(slower);
@@ -744,6 +761,11 @@ bool CallHistory::is_followed_by(const MainLoop& own, const CallHistory& other) 
   const Nanos work_ns = median_of(std::move(after_ns));
   const Nanos first_ns = ends_ns_[first] - (first == 0 ? start_ns() : ends_ns_[first - 1]);
   return 16 * work_ns > own.covers_ns / static_cast<Nanos>(own.steps) && 2 * first_ns >= work_ns;
+}
+
+std::size_t CallHistory::times_made(std::string_view path) const {
+  const auto site = sites_.find(inner_path(path));
+  return site != sites_.end() ? site->second.at.size() : 0;
 }
 
 std::optional<Nanos> CallHistory::first_ns_of(const Label& call) const {

@@ -17,6 +17,8 @@
 
 namespace lastin {
 
+// A call that is made less often is in no loop.
+inline constexpr std::size_t kLeastTurns = 3;
 // Turns that are shorter than this are more likely a solver's iterations than steps.
 inline constexpr Nanos kShortTurnNs = 500 * kMicro;
 
@@ -83,6 +85,7 @@ class CallHistory {
   // Of the first generation. These two are zero if there is none.
   [[nodiscard]] Nanos start_ns() const;
   [[nodiscard]] Nanos last_end_until(Nanos time_ns) const;
+  [[nodiscard]] std::size_t times_made(std::string_view path) const;
   // When it first made that call.
   [[nodiscard]] std::optional<Nanos> first_ns_of(const Label& call) const;
 
@@ -96,6 +99,7 @@ class CallHistory {
   };
 
   [[nodiscard]] std::vector<Nanos> turns_ns(const MainLoop& loop) const;
+  [[nodiscard]] bool has_gap_in(Nanos from_ns, Nanos to_ns) const;
   [[nodiscard]] bool may_begin_elsewhere(const MainLoop& loop) const;
   CallSite& site_of(const Label& call);
   void add(CallSite& site, Nanos end_ns, const Details& details);
@@ -105,7 +109,9 @@ class CallHistory {
   std::deque<Nanos> ends_ns_;  // By generation.
   std::uint32_t count_ = 0;    // Its size and its last, which a deque is slow to tell.
   Nanos last_end_ns_ = 0;
-  bool from_first_ = false;  // It begins with the barrier's generation 0.
+  Generation next_{};
+  std::vector<std::uint32_t> gaps_;  // The generations that follow dropped ones.
+  bool from_first_ = false;          // It begins with the barrier's generation 0.
   // Of those that have links, or do not begin where the one before ended.
   std::map<std::uint32_t, Details> details_;
 };

@@ -70,6 +70,7 @@ class MarkCutter final : public StepCutter {
 
   const SavedRun& run_;
   const std::string& log_;
+  const NodeSet& members_;
   std::uint64_t pieces_ = 0;
   std::vector<MarkedStep> first_steps_;
   StepRange bounds_;
@@ -79,7 +80,7 @@ class MarkCutter final : public StepCutter {
 };
 
 MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule, Rest rest)
-    : run_(run), log_(rule.marks) {
+    : run_(run), log_(rule.marks), members_(rule.members) {
   if (const auto found = run.pieces.find(log_); found != run.pieces.end()) pieces_ = found->second;
   for (std::uint64_t piece = 0; piece < pieces_ && first_steps_.size() < kFirstMarkedSteps; ++piece)
     read(piece, piece + 1, first_steps_);
@@ -158,9 +159,16 @@ void MarkCutter::feed_barrier(StepBuilder& builder, MarkedSteps steps) const {
   const std::string barrier(steps.front().barrier.name());
   const std::size_t members = run_.barriers.at(barrier).members.size();
   auto next = steps.begin();
+  // The last step may go on after its generations, with messages or on another communicator.
+  const Nanos loop_end_ns = steps.back().loop_end_ns;
+  const auto ends_after = [&](Nanos time_ns) {
+    return next == steps.end() && time_ns < loop_end_ns && !builder.is_too_soon(loop_end_ns);
+  };
   builder.go_on(
       steps.front().barrier,
       [&](const StepBuilder::Asked& asked) -> std::optional<StepBuilder::Begin> {
+        if (!asked.in_earlier_step && ends_after(asked.start_ns) && loop_end_ns <= asked.end_ns)
+          return StepBuilder::Begin{.at_ns = loop_end_ns};
         while (next != steps.end() && next->first < asked.generation) ++next;
         if (asked.generation != (next != steps.end() ? next->first : steps.back().last + 1))
           return std::nullopt;
@@ -183,6 +191,7 @@ void MarkCutter::feed_barrier(StepBuilder& builder, MarkedSteps steps) const {
   const Generation end = std::min(end_of(steps.back()), run_.barriers.at(barrier).end);
   run_.read(barrier, steps.front().first, end, Detail::with_chains, {saved, dropped});
   if (end < end_of(steps.back())) builder.add_unrecorded(steps.back().end_ns);
+  if (ends_after(0)) builder.add_unrecorded(loop_end_ns);
   steps.back().end == MarkedStep::End::unmarked ? builder.finish() : builder.end_step();
 }
 
@@ -235,7 +244,7 @@ std::vector<CutPart> MarkCutter::cut(StepRange block) const {
     fill_until(step);
     parts.drop_until(step + 1, reason);
   };
-  StepBuilder builder("");
+  StepBuilder builder("", members_);
   if (first_piece == 0) feed(builder, first_steps_, std::nullopt);
   feed(builder, steps, {{saved, dropped, block.first}});
   fill_until(bounds_.end);

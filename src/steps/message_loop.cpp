@@ -31,7 +31,8 @@ std::uint64_t message_loop_turns(const PathShares& shares, double least_turns) {
 
 // A chain lies between two collectives, and its listed links stand for the folded ones.
 std::uint64_t message_loop_turns(const Record& record, double least_turns,
-                                 const std::function<bool(std::string_view barrier)>& unseen) {
+                                 const std::function<bool(std::string_view barrier)>& unseen,
+                                 const NodeSet& others) {
   if (record.chains.empty()) return 0;
   const Chain& chain = record.chains.front();
   const auto end = std::ranges::find(chain.links, DelayedBy::folded, &Link::delayed_by);
@@ -42,8 +43,9 @@ std::uint64_t message_loop_turns(const Record& record, double least_turns,
   for (auto link = chain.links.begin(); link != chain.links.end(); ++link) {
     chain_ns += static_cast<double>(link->duration_ns) + static_cast<double>(link->wait_ns);
     if (link >= end || link->op.name().starts_with("MPI_")) continue;
-    PathShare& share = shares.at(PathKind::op, {}, link->op);
-    share.runs += scale;
+    const bool own = !others.contains(link->node);
+    PathShare& share = shares.at(PathKind::op, {}, own ? link->op : Label());
+    share.runs += own ? scale : 0;
     share.path_ns += scale * static_cast<double>(link->typical_ns.value_or(link->duration_ns));
   }
   if (chain_ns < kLeastLoopShare * static_cast<double>(record.duration_ns)) return 0;

@@ -13,8 +13,9 @@ inline constexpr std::string_view kHoldsMessageLoop =
 // How often such a loop turns among the runs of one step. 0 unless it has most of the work.
 std::uint64_t message_loop_turns(const PathShares& shares, double least_turns);
 // The same for the time between two collectives, by its chain. The collectives of `unseen` barriers
-// count as messages.
+// count as messages, and the ops of `others` are in no such loop.
 std::uint64_t message_loop_turns(const Record& record, double least_turns,
-                                 const std::function<bool(std::string_view barrier)>& unseen = {});
+                                 const std::function<bool(std::string_view barrier)>& unseen = {},
+                                 const NodeSet& others = {});
 
 }  // namespace lastin

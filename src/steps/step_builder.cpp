@@ -87,8 +87,9 @@ void StepBuilder::add_generation(Piece piece) {
       piece.start_ns = open_->end_ns;
     moved_to_ = std::exchange(moving_to_, std::nullopt);
   }
-  if (const auto begin = cut_({piece.site, sites_[piece.site].call, piece.generation,
-                               piece.start_ns, piece.end_ns, piece.walked})) {
+  if (const auto begin =
+          cut_({piece.site, sites_[piece.site].call, piece.generation, piece.start_ns, piece.end_ns,
+                piece.walked, sites_[piece.site].in_earlier_step})) {
     if (begin->at_ns) {
       // The barrier's members may have been ahead of the last rank to mark the step.
       if (!open_) piece.end_ns = std::max(piece.end_ns, *begin->at_ns);
@@ -283,6 +284,7 @@ void StepBuilder::add_unrecorded(Nanos until_ns) {
   splits_ = true;
   add_piece({site_of(mark_call_), open_->last, open_->end_ns, until_ns, &mark_call_});
   longest_ = longest;
+  known_end_.reset();
 }
 
 bool StepBuilder::has_ended() const {
@@ -312,8 +314,11 @@ bool StepBuilder::has_call_of_loop() const {
 bool StepBuilder::lacks_its_work(const End& end) const {
   std::uint64_t usual_runs = 0;
   for (std::size_t site = 0; site < sites_.size(); ++site) usual_runs += usual_.part(site).runs;
-  return end.first - open_->first + 1 < usual_runs &&
-         4 * (end.second - open_->start_ns) < usual_.duration_ns().value_or(0);
+  return end.first - open_->first + 1 < usual_runs && is_too_soon(end.second);
+}
+
+bool StepBuilder::is_too_soon(Nanos end_ns) const {
+  return open_ && 4 * (end_ns - open_->start_ns) < usual_.duration_ns().value_or(0);
 }
 
 bool StepBuilder::is_about_usual(const End& end) const {
@@ -462,7 +467,7 @@ void StepBuilder::add_record(bool grew) {
 
   StepJudge::Verdict verdict =
       StepJudge::judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_,
-                        record.duration_ns, record.ready_last});
+                        record.duration_ns, record.ready_last, members_});
   std::vector<CauseSum>& causes = verdict.causes;
   causes.resize(std::min(causes.size(), kMostStepCauses));
   const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;

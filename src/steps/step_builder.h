@@ -40,6 +40,7 @@ class StepBuilder {
     Nanos start_ns = 0;
     Nanos end_ns = 0;
     const Record* walked = nullptr;
+    bool in_earlier_step = false;  // Of the call.
   };
   // Is asked about each generation in turn whether it is a step's first.
   using Cut = std::function<std::optional<Begin>(const Asked&)>;
@@ -51,8 +52,9 @@ class StepBuilder {
     Generation wanted_from{};  // Earlier steps only teach what is usual, and are judged roughly.
   };
 
-  // `begins_at` is each step's Record::call.
-  explicit StepBuilder(std::string_view begins_at) : begins_at_(begins_at) {}
+  // `begins_at` is each step's Record::call. `members` take the steps, or else all ranks do.
+  explicit StepBuilder(std::string_view begins_at, NodeSet members = {})
+      : begins_at_(begins_at), members_(std::move(members)) {}
 
   // What is known of the usual step stays, so an earlier pass without output gives even the first
   // steps something to be compared with.
@@ -80,6 +82,8 @@ class StepBuilder {
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
   // says so.
   void finish(bool guessed = false);
+  // Whether the open step would have hardly any of its usual time if it ended then.
+  [[nodiscard]] bool is_too_soon(Nanos end_ns) const;
   // The loop has made the call at its top once more, and the run went on until then with no other.
   void doubt_if_followed(Nanos until_ns);
   // For a run that was cut short: whether the open step's calls show that it was whole by then.
@@ -164,6 +168,7 @@ class StepBuilder {
   std::optional<Label> moving_to_;
   std::optional<Label> moved_to_;  // Within the open step.
   Label begins_at_;
+  NodeSet members_;
   Label mark_call_{kMarkCall};
   Cut cut_;
   std::optional<Output> output_;

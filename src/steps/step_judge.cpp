@@ -111,6 +111,40 @@ Nanos sum_of_excess_ns(std::span<const CauseSum> causes) {
   return sum_ns;
 }
 
+bool is_in_call(const Label& op) {
+  // Unless it reads or writes a file, that is no rank's work.
+  return op.name().starts_with("MPI_") && !op.name().starts_with("MPI_File");
+}
+
+bool is_outsider(NodeId node, const StepJudge::Facts& step) {
+  return !step.members.empty() && !step.members.contains(node);
+}
+
+Nanos outsiders_work_ns(const Chain& chain, const StepJudge::Facts& step) {
+  Nanos sum_ns = 0;
+  for (const Link& link : chain.links)
+    sum_ns += is_outsider(link.node, step) && !is_in_call(link.op) ? link.duration_ns : 0;
+  return sum_ns;
+}
+
+// What a leg waited beyond the usual and those causes, in calls and for another component's work.
+// No op of the step's own ranks can have that.
+Nanos unexplained_waits_ns(const StepLeg& leg, std::span<const CauseSum> causes,
+                           const StepJudge::Facts& step) {
+  Nanos sum_ns = outsiders_work_ns(*leg.chain(), step);
+  if (const auto paths = step.usual.paths_like(leg); sum_ns > 0 && !paths.empty()) {
+    const Chain& usual = paths[(paths.size() - 1) / 2]->chains.front();
+    sum_ns = usual.fold ? 0 : std::max<Nanos>(sum_ns - outsiders_work_ns(usual, step), 0);
+  }
+  for (const Link& link : leg.chain()->links)
+    sum_ns += is_in_call(link.op) ? link.duration_ns - link.typical_ns.value_or(0) : 0;
+  for (const CauseSum& known : causes) {
+    if (is_in_call(known.cause.op) || is_outsider(known.cause.node, step))
+      sum_ns -= known.cause.excess_ns();
+  }
+  return std::max<Nanos>(sum_ns, 0);
+}
+
 void lower_excess(Cause& cause, Nanos to_ns) {
   if (to_ns < cause.excess_ns() / kLeastRemainderPart) to_ns = 0;
   if (cause.kind == CauseKind::op && cause.typical_ns > 0) {
@@ -285,7 +319,8 @@ void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos m
 }
 
 // An op that outlasts the whole usual leg cannot have run like that in the usual step.
-void StepJudge::charge_long_ops(Grown& grown, Held& held, const UsualStep& usual) {
+void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
+  const UsualStep& usual = step.usual;
   const Record& record = *held.leg->longest;
   const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
   for (CauseSum& runs : ops_on(record.chains.front())) {
@@ -300,12 +335,14 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const UsualStep& usual
         margin_ns -= known.excess_ns();
     });
     if (part_ns <= usual_ns) continue;
-    part_ns = std::min({part_ns, grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes)});
+    Nanos room_ns = held.excess_ns() - sum_of_excess_ns(held.causes);
+    if (!is_in_call(op.op) && !is_outsider(op.node, step))
+      room_ns -= unexplained_waits_ns(*held.leg, held.causes, step);
+    part_ns = std::min({part_ns, grown.left_ns, room_ns});
     // A call that splits a phase has the step's usual work before it too.
     if (part_ns <= grown.least_ns() || (held.usual.runs == 0 && usual.has_on_path(op.op))) continue;
 
-    // Time inside a call is no rank's work, unless it reads or writes a file.
-    if (op.op.name().starts_with("MPI_") && !op.op.name().starts_with("MPI_File")) {
+    if (is_in_call(op.op)) {
       grown.left_ns -= part_ns;
       op.duration_ns = part_ns;
       op.kind = CauseKind::unknown;
@@ -454,7 +491,7 @@ void StepJudge::add_new_causes(Grown& grown, const Facts& step) {
   for (Held* held : grown.legs) {
     if (grown.left_ns <= 0 || held->leg->chain() == nullptr) continue;
     charge_extra_turns(grown, *held, step.usual);
-    charge_long_ops(grown, *held, step.usual);
+    charge_long_ops(grown, *held, step);
   }
   if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;
   grown.usual.runs > 0 ? charge_extra_runs(grown, step) : charge_new_phase(grown, step);

@@ -17,6 +17,7 @@ class StepJudge {
     std::span<const StepLeg> legs;
     Nanos duration_ns = 0;
     NodeId on_path{};
+    NodeSet members{};  // That take the steps. Empty for all.
   };
   struct Verdict {
     std::vector<CauseSum> causes;   // Worst first. They add up to no more than the step lost.
@@ -38,7 +39,7 @@ class StepJudge {
   struct Grown;
 
   static void add_new_causes(Grown& grown, const Facts& step);
-  static void charge_long_ops(Grown& grown, Held& held, const UsualStep& usual);
+  static void charge_long_ops(Grown& grown, Held& held, const Facts& step);
   static void charge_extra_turns(Grown& grown, Held& held, const UsualStep& usual);
   static void charge_extra_runs(Grown& grown, const Facts& step);
   static void charge_new_phase(Grown& grown, const Facts& step);

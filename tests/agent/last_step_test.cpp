@@ -98,6 +98,27 @@ TEST_F(LastStep, HoldsNoLoopOfMessagesIfThatHasAnotherCommunicatorsSums) {
   EXPECT_EQ(message_loop_turns(record, 8), 0U);
 }
 
+TEST_F(LastStep, HoldsNoLoopOfMessagesIfThatIsAnotherComponents) {
+  const BarrierId atmosphere{2};
+  recorder.open(barrier = BarrierId{3}, {"ocean", NodeSet::of_range(NodeId{0}, NodeId{1})});
+  const BarrierId ocean = barrier;
+  recorder.open(atmosphere, {"atmosphere", NodeSet::of_range(NodeId{2}, NodeId{3})});
+  Chain chain{{{NodeId{1}, Label("ocean"), OpId{}, kMicro}}};
+  chain.links.resize(5, {NodeId{2}, Label("air"), OpId{}, 5 * kMilli});
+  for (int n = 0; n < 50; ++n) {
+    const Nanos began_ns = now_ns;
+    barrier = atmosphere;
+    for (int turn = 0; turn < 4; ++turn) call(kCfl, 4 * kMilli);
+    barrier = ocean;
+    now_ns = began_ns;
+    walk(kCfl, chain, 20 * kMilli + kMicro);
+  }
+  close();
+  const mpi_sim::KeptSteps steps = store.steps(NodeSet::of_range(NodeId{0}, NodeId{1}));
+  ASSERT_EQ(steps.steps.size(), 50U);
+  EXPECT_EQ(steps.steps.front().call.source(), "");
+}
+
 TEST_F(LastStep, MayEnterALibraryFromAnotherLine) {
   for (int n = 1; n <= 30; ++n) {
     const std::string way_in = n < 30 ? "main:4 > ... > " : "main:5 > ... > ";

@@ -110,6 +110,26 @@ TEST_P(MarkedSteps, MayHaveACollectiveOnlyNowAndThen) {
   expect_steps(steps_of(scenario), {{45, 1}, {60, 6}});
 }
 
+TEST_P(MarkedSteps, TheLastGoesOnAfterItsGenerations) {
+  scenario.splits.emplace_back();
+  scenario.prologue = {{Verb::split, kMicro, 1}};
+  for (const Statement& tail :
+       {Statement{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kWorkNs, 1}}) {
+    for (const std::uint32_t calls_after_loop : {0, 1, 5}) {
+      SCOPED_TRACE(testing::Message() << int{raw(tail.verb)} << " " << calls_after_loop);
+      scenario.step = {{Verb::allreduce, 2 * kWorkNs}, tail, {Verb::allreduce, kLateNs}};
+      scenario.order.clear();
+      scenario.marks.clear();
+      loop({0, 1, 1});
+      mark();
+      scenario.order.resize(scenario.order.size() + calls_after_loop, 2);
+      const KeptSteps kept = steps_of(scenario);
+      ASSERT_EQ(kept.steps.size(), kSteps);
+      EXPECT_NEAR(kept.steps.back().duration_ns, kept.steps[kSteps - 2].duration_ns, kWorkNs / 4.0);
+    }
+  }
+}
+
 TEST_P(MarkedSteps, MoveBetweenAnyNumberOfCommunicatorsAndBack) {
   constexpr std::uint32_t kCommunicators = 12;
   for (std::uint32_t index = 1; index <= kCommunicators; ++index) {
@@ -272,6 +292,22 @@ TEST_P(MarkedSteps, AGridsRowsMayTakeLongTurnsToMark) {
             << raw(step.generation);
       }
     }
+  }
+}
+
+TEST_P(MarkedSteps, RowsThatMeetOnlyNowAndThenMayTakeTurnsToMark) {
+  split_in_two();
+  for (const Nanos work_ns : {10 * kMilli, 200 * kMilli}) {
+    scenario.step = {{Verb::allreduce, work_ns, 1}, {Verb::allreduce, kMicro}};
+    scenario.order.clear();
+    scenario.marks.clear();
+    loop([](std::uint32_t step) { return step % 10 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+    for (const auto& [step, call] : first_calls)
+      scenario.marks.emplace(call, Mark{step, false, (step - 1) / 25 % 4 * 2});
+    const KeptSteps kept = steps_of(scenario);
+    EXPECT_EQ(kept.steps.size(), kSteps) << work_ns;
+    for (const Record& step : kept.steps)
+      EXPECT_NEAR(step.duration_ns, work_ns, 0.4 * work_ns) << raw(step.generation);
   }
 }
 

@@ -36,6 +36,25 @@ TEST(StepJudge, ANodesPartOfASeldomRunOpIsChargedOnce) {
   }
 }
 
+// After a coupling the step's one op has another name, and is by jitter longer than the usual step.
+TEST(StepJudge, AWaitWithNoKnownCauseIsNotPutOnTheUsualWork) {
+  constexpr Nanos kUsualNs = 40 * kMilli;
+  const Link work{NodeId{0}, Label("work after the coupling"), OpId{}, kUsualNs + 100 * kMicro};
+  for (const Link& wait : {Link{NodeId{0}, Label("MPI_Allreduce"), OpId{}, 30 * kMilli},
+                           {NodeId{3}, Label("the other model's work"), OpId{}, 30 * kMilli}}) {
+    UsualStep usual;
+    StepPhase phase{.runs = 1, .duration_ns = kUsualNs};
+    StepLeg leg{.runs = 1, .duration_ns = kUsualNs};
+    for (int step = 0; step < 9; ++step) usual.learn({&phase, 1}, kUsualNs, {&leg, 1});
+    leg.longest_ns = leg.duration_ns = phase.duration_ns = work.duration_ns + wait.duration_ns;
+    leg.longest = std::make_shared<const Record>(
+        Record{.duration_ns = leg.duration_ns, .chains = {Chain{{work, wait}}}});
+    const StepJudge::Facts step{usual,           {&phase, 1}, {&leg, 1},
+                                leg.duration_ns, work.node,   NodeSet::of_range({}, NodeId{1})};
+    EXPECT_TRUE(StepJudge::judge(step).causes.empty()) << wait.op.name();
+  }
+}
+
 // Rankings take the pauses from the generations, so the iterations must not hold them too.
 TEST(StepJudge, FurtherIterationsAreChargedWithoutPausesThatEveryIterationHas) {
   const auto solve = [](std::uint32_t runs) {

@@ -180,13 +180,17 @@ void MarkRecorder::join_those_in_turn(Counter& counter) {
     for (Counter& other : counters_) {
       if (&other == &counter || other.key.build != counter.key.build) continue;
       const bool meet = is_row || other.key.among == counter.key.among;
-      MarkTimes times = meet || !other.told ? other.times() : MarkTimes();
+      const bool may_alternate = meet || !other.told;
+      MarkTimes times = may_alternate || opening.meets_others ? other.times() : MarkTimes();
       if (times.empty() || !rise_together(own, times)) continue;
       const Generation first = own.begin()->first;
       const Generation others_last = times.rbegin()->first;
       const bool alternate = first < others_last && times.begin()->first < own.rbegin()->first;
-      const bool goes_on = meet && first - others_last <= std::next(own.begin())->first - first;
-      if (!alternate && !goes_on) continue;
+      const std::uint64_t stride = std::next(own.begin())->first - first;
+      // Parts that meet only now and then may be components, so these must take the very next.
+      const bool goes_on = meet ? first - others_last <= stride
+                                : opening.meets_others && first - others_last == stride;
+      if (!(alternate && may_alternate) && !goes_on) continue;
       if (other.told) return other.take_in(counter);
       counter.take_in(other);
       own.merge(times);

@@ -9,6 +9,7 @@ void MarkReport::merge(MarkReport other) {
   if (std::pair(next, other.step.end_ns) > std::pair(other.next, step.end_ns))
     std::swap(*this, other);
   ranks.add(other.ranks);
+  meets_others = meets_others || other.meets_others;
   after_gap = after_gap || other.after_gap;
   if (other.step.end == MarkedStep::End::lost) step.end = other.step.end;
   next_unentered = next_unentered || other.next_unentered;
@@ -18,6 +19,7 @@ void MarkReport::merge(MarkReport other) {
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
   step.start_ns = std::max(step.start_ns, other.step.start_ns);
+  step.loop_end_ns = std::max(step.loop_end_ns, other.step.loop_end_ns);
   row.runner_up = std::max(row.runner_up, other.row.last.time);
   if (step.barrier.name().empty() && communicator == other.communicator) {
     std::tie(step.barrier, step.first, step.last) =
@@ -52,6 +54,7 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       if (report.row.op != op) OpKinds::encode(*(op = report.row.op), out);
       out.varint(report.halos.size());
       for (const std::uint64_t halo : report.halos) out.fixed(halo);
+      out.u8(report.meets_others ? 1 : 0);
       out.u8(report.after_gap ? 1 : 0);
       out.u8(report.next_unentered ? 1 : 0);
       out.u8(report.death ? 1 : 0);
@@ -86,6 +89,7 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       report.row.op = op;
       report.halos.resize(in.count());
       for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
+      report.meets_others = in.u8() != 0;
       report.after_gap = in.u8() != 0;
       report.next_unentered = in.u8() != 0;
       if (in.u8() != 0) report.death = {in.id(MarkReport::kNoNext), length()};

@@ -35,6 +35,8 @@ struct MarkReport {
   // hash for each rank of another part that it exchanged messages with, in that step and in the
   // next. Both have the same one if they take those steps alike.
   std::vector<std::uint64_t> halos;
+  bool meets_others =
+      false;               // Likewise: its part has met other ranks in a collective now and then.
   bool after_gap = false;  // Some of these ranks' marks before it were lost.
   // One of these ranks died in it. It holds back the steps that end both at the number which it
   // would have marked next, or a higher one, and after its last call: it may just mark seldom.

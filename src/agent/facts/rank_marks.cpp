@@ -30,6 +30,26 @@ RunTime end_of_last_step(Rank& rank, RunTime marked) {
   return end;
 }
 
+// When the thread entered its last call from an op that earlier steps had. Nothing unless just such
+// ops lie between the mark and that call.
+std::optional<RunTime> last_call_of_loop(Rank& rank, RunTime marked, RunTime now) {
+  std::vector<LaneHistory::Run> runs;  // The latest first.
+  std::map<timeline::OpIndex, std::uint64_t> counts;
+  const auto any_op = [](timeline::OpIndex /*op*/) { return true; };
+  const auto take = [&](const LaneHistory::Run& run) {
+    return runs.push_back(run), ++counts[run.op], true;
+  };
+  if (rank.lanes().empty() ||
+      !rank.lanes().front().each_work(marked, now, UINT64_MAX, any_op, take))
+    return std::nullopt;
+  const auto ran_before = [&](const LaneHistory::Run& run) {
+    return rank.reader().segment().ops[run.op].runs.load() > counts.at(run.op);
+  };
+  const auto last = std::ranges::find_if(runs, ran_before);
+  if (last == runs.end() || !std::all_of(last, runs.end(), ran_before)) return std::nullopt;
+  return last->to;
+}
+
 }  // namespace
 
 void RankMarks::OwnStep::add(const Use& more) {
@@ -223,9 +243,13 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
       step.last = Generation{whole->base + std::max(*first, *last)};
     }
     report.communicator = whole->id;
-    if (next == nullptr) step.end = MarkedStep::End::unmarked;
-    if (next != nullptr)
+    if (next != nullptr) {
       step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
+    } else {
+      step.end = MarkedStep::End::unmarked;
+      step.loop_end_ns =
+          stored(last_call_of_loop(rank, began, clock_.horizon()).value_or(RunTime{}));
+    }
   }
   if (own.lost) report.step.end = MarkedStep::End::lost;
   if (marker.among == nullptr) introduce(rank, marker, use, report);
@@ -239,6 +263,7 @@ void RankMarks::introduce(Rank& rank, Marker& marker, const Use* cover, MarkRepo
   marker.among = marker.part != nullptr ? marker.part : &placement_.world();
   if (marker.needs_halos(cover)) {
     first.halos = halos_of(rank, marker, cover);
+    first.meets_others = rank.meetings().still_meets_outside(*marker.among);
   } else if (cover->group->members.size() > marker.among->members.size()) {
     marker.among = cover->group;
     marker.numbering = mixed(mixed(cover->entries, raw(first.step.number)), raw(first.next)) | 1;

@@ -50,6 +50,14 @@ std::optional<Meetings::Former> Meetings::before(const Group& component) const {
   return Former{widest, groups_.at(&component).first};
 }
 
+bool Meetings::still_meets_outside(const Group& part) const {
+  const auto own = groups_.find(&part);
+  return own != groups_.end() && std::ranges::any_of(groups_, [&](const auto& other) {
+           return other.second.last > own->second.first &&
+                  !other.first->members.without(part.members).empty();
+         });
+}
+
 void Meetings::save(ByteWriter& out) const {
   out.varint(groups_.size());
   for (const auto& [group, times] : groups_) {

@@ -25,6 +25,9 @@ class Meetings {
   // The widest group of all, and when that component took over from it. Nothing if it is no wider.
   [[nodiscard]] std::optional<Former> before(const Group& component) const;
 
+  // Whether it has gone on meeting ranks outside that part since it first met the part.
+  [[nodiscard]] bool still_meets_outside(const Group& part) const;
+
   // It has made a collective by itself, as a model of one rank does.
   [[nodiscard]] bool met_alone() const { return met_alone_; }
 

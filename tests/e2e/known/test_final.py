@@ -15,20 +15,14 @@ def check(name, seed):
         assert done.returncode == 0, done.stdout
 
 
-@known_issue("outage-changes-coupled-charges")
-def test_a_fault_changes_no_charge_in_a_coupled_job():
-    check("coupled/undelivered/top", 116)
+@known_issue("outage-adds-a-cause")
+def test_an_agents_absence_adds_no_cause():
+    check("single/restart/causes", 4000816)
 
 
-@known_issue("pause-shortens-a-marked-step")
-def test_a_pause_changes_no_steps_length():
-    check("single/pause/steps", 2000152)
-
-
-@known_issue("outage-moves-part-of-a-delay")
-@pytest.mark.parametrize("name, seed", [("silent-peer/causes", 120), ("restart/causes", 1160)])
-def test_an_agents_absence_changes_no_cause(name, seed):
-    check(f"single/{name}", seed)
+@known_issue("estimated-steps-can-be-too-many")
+def test_steps_after_dropped_ones_keep_their_numbers():
+    check("single/full-buffer/steps", 4000096)
 
 
 @known_issue("ended-job-misreads-its-last-steps")
@@ -38,7 +32,5 @@ def test_sigterm_changes_nothing_in_the_steps_before_it(name, seed):
 
 
 @known_issue("early-loss-changes-the-steps")
-@pytest.mark.parametrize("name, seed", [
-    ("single/full-buffer/steps", 1176), ("coupled/terminated/steps", 1116)])
-def test_a_fault_in_the_first_seconds_leaves_the_same_steps(name, seed):
-    check(name, seed)
+def test_a_fault_in_the_first_seconds_leaves_the_same_steps():
+    check("coupled/terminated/steps", 1116)
