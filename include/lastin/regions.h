@@ -14,7 +14,8 @@ __attribute__((visibility("default"))) void lastin_region_begin(const char* name
 __attribute__((visibility("default"))) void lastin_region_end(void);
 
 /* Time step `n` begins here. Any or all ranks may say so, and the last one counts. A number that is
- * negative, or no higher than an earlier one, is ignored. In Fortran it is a default integer. */
+ * negative, or no higher than an earlier one, is ignored, as is a stray leap after which the
+ * numbers go on from where they were. In Fortran it is a default integer. */
 __attribute__((visibility("default"))) void lastin_step(long n);
 
 #ifdef __cplusplus
