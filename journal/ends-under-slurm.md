@@ -7,7 +7,7 @@ all end the tasks at once. The last 0.4 s was lost, the run read `incomplete`, a
 
 ## Options
 
-Only the last was built. The others were weighed by reading.
+Only the last was built. The others were weighed by reading, but for one trial.
 
 | Way | Why not, or what it costs |
 | --- | --- |
@@ -15,6 +15,7 @@ Only the last was built. The others were weighed by reading.
 | The keeper traces a sleeping thread of the rank, which then cannot be reaped | No debugger could attach to a rank that hangs. |
 | Agents in a step of their own | It shifts the job's step numbers, shows in the accounts, and needs `--overlap`. |
 | Timelines in files, for `recover` | A node's disk is wiped or out of reach after the job, and ranks cannot write to a shared one at every call. |
+| Timelines mapped from a file in the store, which the kernel writes back | Tried with one ring of 1 MB on a local ext4, synced every 40 ms. A write took 94 ns in place of 32, but in 6 s the writer faulted into the file system 2,370 times and slept there 3 times. So a store that hangs would hang the ranks. |
 | A handler in place of a signal's default action | Chosen, inside a step only. It does nothing for SIGKILL, or if the task is a script or a launcher's proxy that dies first. |
 
 ## How it works

@@ -10,6 +10,7 @@ Open. Found by a model testing or reading 535f446, or a commit before it, and re
 `test_a_stopped_keeper_is_continued_before_communicators_are_overwritten` in `tests/e2e/test_going_on.py`.
 
 **Left.** Helpers that are frozen, held by a debugger or too slow even to skim. A barrier whose communicator is made again and again cannot then be numbered, since nothing keeps how many generations the lost ones had, and no rank may wait.
-The communicators that live on could be recorded again after a new epoch. That was not built.
+The communicators that live on could be recorded again after a new epoch. That was not built: each host has lost other makings, and a root would wait for, and accuse, the ranks of a host that does not know its communicator.
+Ranks could now kill held helpers and [start new ones](../ranks-restart-helpers.md). That was not built either, since it does nothing for an agent that is too slow.
 
 **Test.** `test_recording_goes_on_after_a_debugger_held_the_helpers_through_many_communicators` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import time
 
 from conftest import json_lines, wait_until
 from edge_jobs import kill_helpers, ranks_of
@@ -72,3 +73,20 @@ def test_recording_goes_on_after_a_debugger_held_the_helpers_through_many_commun
     went_on = ends_saved(lastin, job)
     with promised():
         assert went_on
+
+
+@known_issue("new-name-waits-for-a-silent-host")
+def test_a_communicator_that_is_named_during_another_hosts_outage_is_saved(lastin, model):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start(model("late_name"), ranks=[2, 2])
+    wait_for_saved(lastin, 20)
+    with suspended([] if CONTROL else helpers(hosts[1], "agent")):
+        (lastin.folder / "begin").touch()
+        job.says("met")
+        time.sleep(7)  # A barrier on some hosts waits 5 s for the others' word on a delay.
+        counts = {row["barrier"]: row["saved"] for row in lastin.json("barriers")}
+    (lastin.folder / "go").touch()
+    job.finish()
+    assert len(saved(lastin, "ocean")) == 20
+    with promised():
+        assert counts.get("ocean") == 20
