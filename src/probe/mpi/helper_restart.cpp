@@ -1,5 +1,7 @@
 #include "probe/mpi/helper_restart.h"
 
+#include <poll.h>
+
 #include "base/start.h"
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/wait_until.h"
@@ -9,11 +11,11 @@ namespace lastin::mpi {
 namespace {
 
 // A batch system that kills the job reaches this process meanwhile.
-constexpr std::int64_t kRestartPauseMs = 1'000;
+constexpr int kRestartPauseMs = 1'000;
+constexpr int kRestartLookMs = 100;
 // In a row. Each may have been killed too, or be unable to run at all.
 constexpr int kMostMuteKeepers = 3;
 constexpr std::int64_t kRestartLimitMs = 5'000;
-constexpr std::int64_t kForGoodMs = INT64_MAX;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 constinit std::atomic<bool> may_restart = false;
@@ -23,6 +25,9 @@ constinit std::atomic<bool> restart_is_awaited = false;
 
 bool is_to_restart() { return process.recording && helpers_were_killed(); }
 
+// The sampler would take a thread in nanosleep for a worker of the program's that is blocked.
+void idle() { poll(nullptr, 0, kRestartLookMs); }
+
 void give_up_restarts() {
   release_handover();
   may_restart = restarting = false;
@@ -31,11 +36,11 @@ void give_up_restarts() {
 void* restart_helpers(void* /*unused*/) {
   pthread_setname_np(pthread_self(), "lastin-restart");
   for (int mute = 0; mute < kMostMuteKeepers && is_to_restart();) {
-    wait_until([] { return restart_is_awaited.load(); }, kRestartPauseMs);
+    for (int ms = 0; ms < kRestartPauseMs && !restart_is_awaited; ms += kRestartLookMs) idle();
     restarting = true;
     mute = is_to_restart() && return_to_new_keeper() ? 0 : mute + 1;
     restarting = false;
-    wait_until([] { return !has_agent() || agent_has_gone(); }, kForGoodMs);
+    while (has_agent() && !agent_has_gone()) idle();
   }
   give_up_restarts();
   return nullptr;
