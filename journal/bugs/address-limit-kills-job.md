@@ -19,3 +19,7 @@ Open for a large hard limit. Found by a model testing 4885796.
 | Winning the space back, by one `malloc` arena for all threads | 30 MB less | It is what Open MPI's two threads had set aside. The setting holds for the program's threads too, which would queue for one lock. |
 
 Giving the timeline up when the program runs short needs word of that, and `malloc` calls `mmap` inside the C library.
+
+**Why no size mends it.** Every mapping counts towards the limit, shared or not, touched or not. A program may come as close to it as it likes, and nothing at `MPI_Init` says that it will.
+So lastin must either take nothing under any hard limit, which would end recording at all sites that set one, or give all back before the kernel refuses.
+It could stand in for `malloc` and `mmap` and try again, but a stack that cannot grow is a `SIGSEGV` with no call to try again. Nor can it unmap the timeline while the program's other threads may be writing to it, without a lock in every call.

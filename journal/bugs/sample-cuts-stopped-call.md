@@ -39,7 +39,7 @@ The guess from the thread's sleeps, the timer on user time and the handler's res
 a loop with a `poll` after every 20 us of work had `poll` as its stack in 14 of 123 causes, on a loaded machine, against 0 of 139 before.
 Such samples are now put off to the next tick, which leaves 5 of 109 and 3 of 126.
 
-**Not covered.** A program that makes such a system call without those functions, or through a pointer that it looked up before `MPI_Init`, as a sanitizer's runtime does.
+**Not covered.** A program that makes such a system call by inline assembly, or through a pointer that it looked up before `MPI_Init`, as a sanitizer's runtime does.
 It no longer has the guess either, so there a stop is likelier to cut a call than it was.
 
 **Tests.** The three about stops in `tests/e2e/test_mpi_sampling.py`. Without the fix, `test_a_first_sleep_after_long_work_is_not_cut_short_by_a_stop` had 4, 15 and 2 cuts in three runs.

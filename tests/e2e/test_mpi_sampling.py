@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from bench.mpi.jobs import OPENMPI
+from bench.mpi.jobs import OPENMPI, PROGRAMS
 from mpi_programs import record, sanitizer_options, saved  # noqa: F401
 from perf_sites import each_site, site  # noqa: F401
 from test_mpi_harmless import build_plain
@@ -24,6 +24,10 @@ def test_a_late_op_that_blocks_signals_for_a_while_finds_none_pending(run):
     assert run("masked_sections.c") == "0"
 
 
+def test_so_does_one_that_blocks_them_by_syscall(run):
+    assert run("masked_sections.c", flags=[PROGRAMS / "raw_calls.c"]) == "0"
+
+
 def test_a_long_op_that_is_on_time_gets_no_signal(run):
     assert run("masked_sections.c", "on_time") == "0"
 
@@ -31,6 +35,11 @@ def test_a_long_op_that_is_on_time_gets_no_signal(run):
 @pytest.mark.fault
 def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(run):
     assert run("often_stopped.c") == "0"
+
+
+@pytest.mark.fault
+def test_nor_is_one_that_it_makes_by_syscall(run):
+    assert run("often_stopped.c", flags=[PROGRAMS / "raw_calls.c"]) == "0"
 
 
 @pytest.mark.fault
@@ -75,6 +84,11 @@ def test_descriptors_signals_and_stacks_are_as_the_program_left_them(lastin, run
 def test_an_op_that_has_jumped_out_of_a_sleep_has_its_stack(lastin, run):
     run("as_found.c", "jump")
     assert "work_after_jump" in json.dumps([one["cause"] for one in saved(lastin)])
+
+
+def test_so_has_one_that_was_thrown_out(lastin, run):
+    run("thrown_out.cpp", flags=["-DOMPI_SKIP_MPICXX", "-lstdc++"])
+    assert "work_after_throw" in json.dumps([one["cause"] for one in saved(lastin)])
 
 
 def test_a_handler_has_as_much_stack_as_its_thread(lastin, site):  # noqa: F811

@@ -207,6 +207,21 @@ void withdraw_timer_of(pid_t thread) {
   }
 }
 
+// It keeps errno.
+void withdraw_own_timer() {
+  if (std::ranges::all_of(timers(), [](const Timer& one) { return one.thread == 0; })) return;
+  const int saved = errno;
+  withdraw_timer_of(static_cast<pid_t>(syscall(SYS_gettid)));
+  errno = saved;
+}
+
+void note_own_mask() {
+  if (own_lane == nullptr) return;
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  own_lane->held = sigismember(&blocked, kSignal) != 0;
+}
+
 std::atomic<std::uint16_t>& sleepers_like(pid_t thread) {
   return signaller.sleepers[thread % kSleeperCounts];
 }
@@ -393,13 +408,19 @@ int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* 
   if (!named && (signals == nullptr || how != SIG_SETMASK)) return change(how, signals, before);
   const bool blocks = named && how != SIG_UNBLOCK;
   ++signaller.masks_changing;
-  if (blocks && std::ranges::any_of(timers(), [](const Timer& one) { return one.thread != 0; })) {
-    const int saved = errno;
-    withdraw_timer_of(static_cast<pid_t>(syscall(SYS_gettid)));
-    errno = saved;
-  }
+  if (blocks) withdraw_own_timer();
   const int result = change(how, signals, before);
   if (own_lane != nullptr && result == 0) own_lane->held = blocks;
+  --signaller.masks_changing;
+  return result;
+}
+
+long change_mask_raw(RawCall* call, long how, long signals, long before, long bytes) {
+  if (signals == 0) return call(SYS_rt_sigprocmask, how, signals, before, bytes, 0, 0);
+  ++signaller.masks_changing;
+  if (how == SIG_BLOCK || how == SIG_SETMASK) withdraw_own_timer();
+  const long result = call(SYS_rt_sigprocmask, how, signals, before, bytes, 0, 0);
+  if (result == 0) note_own_mask();
   --signaller.masks_changing;
   return result;
 }
@@ -484,9 +505,7 @@ void on_progress(std::uint16_t lane) {
   // A handler may have jumped out of a call that sleeps.
   leave_sleepers();
   sleeper.resuming = false;
-  sigset_t blocked;
-  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  own.held = sigismember(&blocked, kSignal) != 0;
+  note_own_mask();
 }
 
 }  // namespace lastin::watch

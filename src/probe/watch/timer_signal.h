@@ -30,6 +30,9 @@ void note_signal_stack(pid_t thread, std::size_t bytes);
 // Makes the program's call of `change`, such that the thread is left no signal that it has blocked.
 using ChangeMask = int(int how, const sigset_t* signals, sigset_t* before);
 int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before);
+// Likewise its system call, whose set is not read: some pass a bad address to learn that it is one.
+using RawCall = long(long number, long, long, long, long, long, long);
+long change_mask_raw(RawCall* call, long how, long signals, long before, long bytes);
 // Around the program's reading or setting of a signal's action. It then finds none of ours, and its
 // own handler gets no signal of ours. The second is called only if the first returns true.
 bool before_signal_action(int signal);

@@ -7,14 +7,16 @@ import subprocess
 
 import pytest
 
-from bench.mpi.jobs import OPENMPI, PROGRAMS
+from bench.mpi.jobs import OPENMPI
 from conftest import wait_until
 from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
 from known_issues import CONTROL, known_issue, promised
 from live_run import is_gone
+from model_jobs import hang, model, own_cache, ring, runtime_model  # noqa: F401
 from mpi_programs import build, mpirun, record  # noqa: F401
 from perf_sites import site  # noqa: F401
 from test_mpi_harmless import build_plain
+from test_prefix import PRELOAD, remote_shell
 
 
 def status_within(job, limit_s):
@@ -79,23 +81,89 @@ def test_an_exit_in_a_slurm_step_is_not_held_up(lastin):
         assert status == 3
 
 
-def count_with_raw_calls(lastin, site, source):  # noqa: F811
-    raw = [] if CONTROL else [PROGRAMS / "raw_calls.c"]
-    program = build_plain(lastin.folder / "program", source, "-D_GNU_SOURCE", *raw)
-    return int(record(lastin, OPENMPI, 1, *site.prefix, program).stdout)
+def count_under_a_sanitizer(lastin, site, source):  # noqa: F811
+    """Its runtime has looked up the C library's functions before the probe is there."""
+    program = build_plain(lastin.folder / "program", source, "-D_GNU_SOURCE",
+                          *["-fsanitize=address"] * (not CONTROL))
+    return int(record(lastin, OPENMPI, 1, *site.prefix, program,
+                      env={**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}).stdout)
 
 
 @pytest.mark.parametrize("site", ["none"], indirect=True)
 @known_issue("raw-calls-meet-the-signal")
-def test_a_raw_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, site):  # noqa: F811
-    cut = count_with_raw_calls(lastin, site, "often_stopped.c")
+def test_a_sanitized_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, site):  # noqa: F811
+    cut = count_under_a_sanitizer(lastin, site, "often_stopped.c")
     with promised():
         assert cut == 0
 
 
 @pytest.mark.parametrize("site", ["none"], indirect=True)
 @known_issue("raw-calls-meet-the-signal")
-def test_a_late_op_that_blocks_signals_by_a_raw_call_finds_none_pending(lastin, site):  # noqa: F811
-    found = count_with_raw_calls(lastin, site, "masked_sections.c")
+def test_a_sanitized_op_that_blocks_signals_finds_none_pending(lastin, site):  # noqa: F811
+    found = count_under_a_sanitizer(lastin, site, "masked_sections.c")
     with promised():
         assert found == 0
+
+
+def status_beside_late_ops(lastin, site, model, case):  # noqa: F811
+    program = model("beside_late_ops", "-D_GNU_SOURCE", "-fopenmp", "-Wl,-z,now")
+    return record(lastin, OPENMPI, 1, *site.prefix, program, case, status=None).returncode
+
+
+@pytest.mark.parametrize("site", ["none"], indirect=True)
+@known_issue("outside-sigurg-cuts-a-sleep")
+def test_a_sigurg_from_outside_ends_no_sleep(lastin, site, model):  # noqa: F811
+    status = status_beside_late_ops(lastin, site, model, "sleeper")
+    assert status in (0, 3)
+    with promised():
+        assert status == 0
+
+
+@pytest.mark.parametrize("site", ["none"], indirect=True)
+@known_issue("sample-overflows-a-full-stack")
+def test_a_thread_at_the_end_of_its_own_stack_lives(lastin, site, model):  # noqa: F811
+    status = status_beside_late_ops(lastin, site, model, "coroutine")
+    assert status in (0, 128 + signal.SIGSEGV)
+    with promised():
+        assert status == 0
+
+
+@known_issue("stall-splits-a-failed-roll-call")
+def test_a_job_runs_though_a_folder_fails_and_a_rank_stalls_at_once(lastin, model):  # noqa: F811
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, model("split_roll_call")))
+    wait_until((lastin.folder / "left").exists, 60, "rank 1's return from MPI_Init")
+    status = status_within(job, 30 if CONTROL else 3)
+    with promised():
+        assert status == 0
+
+
+@known_issue("other-hosts-get-a-local-preload")
+def test_other_hosts_ranks_get_no_preload_that_they_would_not_alone(lastin):
+    site = {**os.environ, "LD_PRELOAD": "" if CONTROL else "libm.so.6"}
+    command = [*remote_shell(lastin), "sh", "-c", "echo $LD_PRELOAD"]
+    assert lastin.spawn(*command, env=site).communicate(timeout=60)[0] == "\n"
+    found = lastin.run("mpi", "--", *command, env=site).stdout
+    with promised():
+        assert found == f"{PRELOAD}\n"
+
+
+@known_issue("first-busy-polls-read-as-a-deadlock")
+def test_a_first_step_that_works_between_close_polls_is_no_deadlock(lastin, model):  # noqa: F811
+    job = ring(lastin, 2, model("works_between_polls"))
+    job.says("working")
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: hang(lastin), 5)
+    told = hang(lastin)
+    (lastin.folder / "go").touch()
+    job.finish()
+    with promised():
+        assert not told or told["cycle"] == ""
+
+
+@known_issue("poller-misses-a-node-that-left")
+def test_a_node_that_leaves_early_fails_a_run_whose_others_poll(lastin):
+    job = lastin.start("run", "-n", 2, "--grace", 1, "--", runtime_model("polls_for_a_leaver"),
+                       *["wait"] * CONTROL)
+    status = status_within(job, 8)
+    with promised():
+        assert status == 7

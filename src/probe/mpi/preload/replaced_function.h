@@ -8,7 +8,8 @@
 
 namespace lastin::mpi {
 
-// `StandIn` has the function's `kName`, and its replacement, `call`.
+// `StandIn` has the function's `kName`, and its replacement, `call`. If it has `kSparesOwnCalls`,
+// the library that holds it, which must be bound already, goes on calling the original.
 template <class StandIn>
 class ReplacedFunction {
  public:
@@ -22,8 +23,12 @@ class ReplacedFunction {
     if (!library) return;
     address_ = library->address_of(StandIn::kName);
     // The first is for references that are not bound yet, and the second for those that are.
-    if (library->redefine(StandIn::kName, reinterpret_cast<std::uintptr_t>(StandIn::call)))
-      LoadedObject::find([](const LoadedObject& object) { return !object.rebind(choose); });
+    const auto stand_in = reinterpret_cast<std::uintptr_t>(StandIn::call);
+    if (!library->redefine(StandIn::kName, stand_in)) return;
+    constexpr bool kSpares = requires { StandIn::kSparesOwnCalls; };
+    LoadedObject::find([&](const LoadedObject& object) {
+      return !(kSpares && object.holds(stand_in)) && !object.rebind(choose);
+    });
   }
   static auto original() { return reinterpret_cast<decltype(&StandIn::call)>(address_); }
 
