@@ -44,8 +44,8 @@ bool may_sleep(long system_call) {
 
 // A handler may throw out of such a call, or its thread be cancelled. A destructor would need the
 // program's own unwinder, but any unwinder calls a frame's personality routine.
-[[gnu::used]] _Unwind_Reason_Code on_unwinding(int /*version*/, _Unwind_Action actions) asm(
-    "lastin_on_unwinding");
+[[gnu::used]] _Unwind_Reason_Code on_unwinding(int /*version*/,
+                                               _Unwind_Action actions) asm("lastin_on_unwinding");
 _Unwind_Reason_Code on_unwinding(int /*version*/, _Unwind_Action actions) {
   if ((actions & _UA_CLEANUP_PHASE) != 0) watch::before_jump();
   return _URC_CONTINUE_UNWIND;
