@@ -61,10 +61,8 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, links_, placement_, *this),
       totals_(ranks_, clock_, placement_, *inheritance_.totals),
       marks_(mesh(), facts_, clock_, kinds_, placement_, barriers_, walker_, inheritance_),
-      stall_(mesh(),
-             {config.node.layout->world().parent(config.node.self),
-              config.node.layout->world().children(config.node.self)},
-             ranks_, clock_, placement_, facts_, inheritance_.is_successor),
+      stall_(mesh(), config.node.layout->world(), ranks_, clock_, placement_, facts_,
+             inheritance_.is_successor),
       most_backlog_(config.most_backlog),
       most_communicators_(config.most_communicators),
       born_(host.now()) {

@@ -99,8 +99,8 @@ std::vector<StatusRow> status_rows(Reader& reader, const std::vector<BarrierStat
   std::erase_if(hangs, [](const auto& entry) { return entry.second.is_null(); });
   std::vector<StatusRow> rows;
   for (const BarrierStatus& barrier : barriers) {
-    const bool stalled =
-        hangs.contains(barrier.run) && !ends[barrier.run].going_on.contains(barrier.log.info.root);
+    const bool stalled = hangs.contains(barrier.run) &&
+                         !barrier.log.info.members.without(ends[barrier.run].going_on).empty();
     rows.push_back({status_json(barrier, stalled), status_text(barrier, stalled)});
   }
   for (const auto& [run, hang] : hangs) rows.push_back(hang_row(run, hang));

@@ -70,8 +70,8 @@ std::string hang_verdict(const JobStall& stall, const WaitEnds& ends, const RunI
     parts.push_back(fmt::format("with {} waiting for {}", ranks_phrase(ends.cycle),
                                 ends.cycle.size() == 1 ? "itself" : "each other"));
   }
-  if (!stall.partial && !ends.unheard.empty()) {
-    parts.push_back("with no word from the agents of " + count_text(ends.unheard.size(), kRank));
+  if (const NodeSet silent = ends.unheard.without(ends.going_on); !silent.empty()) {
+    parts.push_back("with no word from the agents of " + count_text(silent.size(), kRank));
   } else if (parts.empty()) {
     parts.emplace_back(ends.waiting.empty() ? "with no rank missing from another's call"
                                             : "and the records do not tell who held it up");
@@ -136,7 +136,7 @@ Json hang_json(Reader& reader, const RunInfo& run, WaitEnds* found) {
           {"held_up_by", ends.holders.to_string()},
           {"cycle", ends.cycle.to_string()},
           {"waiting", ends.waiting.to_string()},
-          {"unheard", stall.partial ? "" : ends.unheard.to_string()},
+          {"unheard", ends.unheard.without(ends.going_on).to_string()},
           {"still", ends.still.to_string()},
           {"may_be_idle", ends.may_be_idle},
           {"summary", fmt::format("stood still{} for {}, {}", part, time_text(duration_ns),

@@ -67,7 +67,8 @@ std::pair<Json, std::string> cause_of(const Source& steps, const PaceWatch::Slow
 
 bool HangNews::is_news(Nanos since_ns, Nanos duration_ns, const NodeSet& culprits) {
   // A hang that spreads to further ranks dates from when they stopped.
-  if (hung_until_ns_ && since_ns > *hung_until_ns_) forget();
+  if (hung_until_ns_ && since_ns > *hung_until_ns_) *this = HangNews(stalled_ns_);
+  seen_ns_ = since_ns + duration_ns;
   const bool known = hung_until_ns_ && culprits.without(told_).empty();
   const bool news = !known && duration_ns >= stalled_ns_;
   if (news) told_.add(culprits);
@@ -80,7 +81,7 @@ bool HangNews::is_news(Nanos since_ns, Nanos duration_ns, const NodeSet& culprit
 Json RunWatch::new_hang() {
   WaitEnds ends;
   const Json hang = hang_json(reader_, run_, &ends);
-  if (hang.is_null()) return hangs_.forget(), Json();
+  if (hang.is_null()) return hangs_.saw_none(), Json();
   ends.holders.add(ends.cycle);
   if (!hangs_.is_news(hang["since_ns"], hang["duration_ns"], ends.holders)) return {};
   Json event{

@@ -14,12 +14,15 @@ class HangNews {
   explicit HangNews(Nanos stalled_ns) : stalled_ns_(stalled_ns) {}
 
   bool is_news(Nanos since_ns, Nanos duration_ns, const NodeSet& culprits);
-  // The job has gone on.
-  void forget() { *this = HangNews(stalled_ns_); }
+  // The job has gone on, unless a hang comes back that dates from before the latest look.
+  void saw_none() {
+    if (hung_until_ns_) hung_until_ns_ = seen_ns_;
+  }
 
  private:
   Nanos stalled_ns_;
   std::optional<Nanos> hung_until_ns_;  // As last seen, of a hang that has been told.
+  Nanos seen_ns_ = 0;
   NodeSet told_;
 };
 

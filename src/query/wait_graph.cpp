@@ -132,7 +132,7 @@ std::vector<std::pair<NodeSet, NodeSet>> unlike_calls(const JobStall& stall, con
 WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   WaitEnds ends{.holders = stall.ranks(JobStall::Doing::stopped), .still = stall.ranks()};
   ends.unheard = NodeSet::of_range(NodeId{0}, NodeId{ranks - 1}).without(ends.still);
-  if (stall.partial) ends.going_on = ends.unheard;
+  if (stall.partial) ends.going_on = ends.unheard.without(stall.silent);
   const bool any_stopped = !ends.holders.empty();
   WaitGraph graph(ranks);
   NodeSet unsure;
@@ -161,6 +161,7 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   }
   const bool all_wait = ends.waiting.size() == ranks;
   bool any_cycle = false;
+  bool ends_in_silence = false;
   for (const WaitGraph::Vertices& sink : graph.sinks()) {
     const NodeSet members = ranks_among(sink, ranks);
     const NodeId first{members.ranges().front().first};
@@ -168,14 +169,19 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     if (!graph.waits(first)) {
       if (graph.is_awaited(first) && !ends.unheard.contains(first) && !victims.contains(first))
         ends.holders.add(first);
+      ends_in_silence |=
+          graph.is_awaited(first) && ends.unheard.contains(first) && stall.silent.contains(first);
     } else if (all_wait || members.without(unsure) == members) {
       // Otherwise a request that is too old to be known may lead to a rank that does not wait.
       ends.cycle.add(members);
     }
   }
-  ends.stuck = any_cycle || !ends.holders.empty();
+  // The waits of ranks that are silent themselves are those of an earlier look.
+  ends_in_silence &= !ends.waiting.without(stall.silent).empty();
+  ends.stuck = any_cycle || !ends.holders.empty() || ends_in_silence;
   const bool all_live = ends.holders.without(dead) == ends.holders;
-  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped && all_live;
+  ends.may_be_idle =
+      !ends.going_on.empty() && !any_cycle && !any_stopped && all_live && !ends_in_silence;
   return ends;
 }
 

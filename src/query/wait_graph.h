@@ -11,8 +11,8 @@ struct WaitEnds {
   NodeSet waiting;   // All that wait for some other rank.
   NodeSet unheard;   // Nothing is known of these, so they are in none of the above.
   NodeSet still;     // All others.
-  NodeSet going_on;  // The unheard, if only a part of the job stands still.
-  // Some waits end among the still, and not at a rank that goes on or is unheard.
+  NodeSet going_on;  // If only a part stands still: the unheard whose agents answer.
+  // Some waits end among the still, or at a silent agent of a job that partly goes on.
   bool stuck = false;
   // Calls cannot tell it from a server that waits outside MPI for work.
   bool may_be_idle = false;

@@ -3,6 +3,10 @@
 namespace lastin {
 namespace {
 
+// A piece may end with these flags, then the silent ranks if it says so, and then any dead since.
+constexpr std::uint8_t kPartial = 1;
+constexpr std::uint8_t kHasSilent = 2;
+
 bool is_for_a_peer(const JobStall::Wait& wait) {
   using enum JobStall::Wait::Kind;
   return wait.kind == peer || wait.kind == maybe_peer;
@@ -52,8 +56,20 @@ void JobStall::add(const JobStall& other) {
   since_ns = std::max(since_ns, other.since_ns);
   for (const auto& [place, ranks] : other.places) places[place].add(ranks);
   for (const auto& [wait, ranks] : other.waits) waits[wait].add(ranks);
+  silent.add(other.silent);
   shed_stacks(places);
   blur_waits(waits);
+}
+
+JobStall JobStall::of(const NodeSet& some) const {
+  const auto narrow = [&](auto& entries) {
+    for (auto& [key, ranks] : entries) ranks = ranks.without(ranks.without(some));
+    std::erase_if(entries, [](const auto& entry) { return entry.second.empty(); });
+  };
+  JobStall part{.since_ns = since_ns, .places = places, .waits = waits};
+  narrow(part.places);
+  narrow(part.waits);
+  return part;
 }
 
 std::string encode_job_stall(const JobStall& stall) {
@@ -77,7 +93,10 @@ std::string encode_job_stall(const JobStall& stall) {
     if (!is_for_a_peer(wait)) wait.among.encode(out);
     ranks.encode(out);
   }
-  if (stall.partial || !stall.dead_since.empty()) out.u8(stall.partial ? 1 : 0);
+  const std::uint8_t flags =
+      (stall.partial ? kPartial : 0) | (stall.silent.empty() ? 0 : kHasSilent);
+  if (flags != 0 || !stall.dead_since.empty()) out.u8(flags);
+  if (!stall.silent.empty()) stall.silent.encode(out);
   if (!stall.dead_since.empty()) stall.dead_since.encode(out);
   return out.str();
 }
@@ -104,7 +123,9 @@ JobStall decode_job_stall(std::string_view piece, std::uint32_t ranks) {
     if (!is_for_a_peer(wait)) wait.among = read_ranks(0);
     stall.waits[wait] = read_ranks(is_for_a_peer(wait) ? wait.key : 0);
   }
-  stall.partial = !in.done() && in.u8() != 0;
+  const std::uint8_t flags = in.done() ? 0 : in.u8();
+  stall.partial = (flags & kPartial) != 0;
+  if ((flags & kHasSilent) != 0) stall.silent = read_ranks(0);
   if (!in.done()) stall.dead_since = read_ranks(0);
   return stall;
 }

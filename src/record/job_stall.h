@@ -62,12 +62,15 @@ struct JobStall {
   bool partial = false;
   // These have ended while it lasted, and are given as they were before.
   NodeSet dead_since;
+  // If `partial`: the agents of these do not answer, so they may not be going on.
+  NodeSet silent;
 
   [[nodiscard]] bool empty() const { return places.empty(); }
   [[nodiscard]] NodeSet ranks() const;
   [[nodiscard]] NodeSet ranks(Doing doing) const;
   // Takes in other ranks'. Past the limits, places lose their stacks and waits become `any`.
   void add(const JobStall& other);
+  [[nodiscard]] JobStall of(const NodeSet& some) const;
   bool operator==(const JobStall&) const = default;
 };
 

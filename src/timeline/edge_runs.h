@@ -27,6 +27,16 @@ class alignas(64) EdgeRuns {
   // Before it writes any edge: the head of the entries after that.
   void will_end_at(std::uint64_t head) { end_.store(head, std::memory_order_release); }
 
+  // The latest edge for which it has written no entry yet, and the op that ends there. Or zeros.
+  void hold(Span edge) {
+    held_ticks_.store(edge.ticks, std::memory_order_release);
+    held_op_.store(edge.op, std::memory_order_release);
+  }
+
+  [[nodiscard]] Span held() const {
+    const std::uint64_t op = held_op_.load(std::memory_order_acquire);
+    return {held_ticks_.load(std::memory_order_acquire), op};
+  }
   [[nodiscard]] std::uint64_t end() const { return end_.load(std::memory_order_acquire); }
   // When the latest run began.
   [[nodiscard]] Span latest() const {
@@ -45,6 +55,8 @@ class alignas(64) EdgeRuns {
   std::atomic<std::uint64_t> end_;
   std::atomic<std::uint64_t> called_ticks_;
   std::atomic<std::uint64_t> called_op_;
+  std::atomic<std::uint64_t> held_ticks_;
+  std::atomic<std::uint64_t> held_op_;
   Ring<Span, 5> long_runs_;
 };
 

@@ -173,8 +173,10 @@ class LaneWriter {
       // With no entry for longer, a loop that mostly computes would seem to hang in its own code.
       const bool is_due =
           polls_.is_mostly_work() && polls_.length_ticks() > kHeldMs * ticks_per_ms_;
-      if (!held_.full() && !is_due && !ends_work(ticks, timed))
+      if (!held_.full() && !is_due && !ends_work(ticks, timed)) {
+        lane_->edges.hold({ticks, op});
         return held_.add(op, begins_region, ticks);
+      }
       write_held(ticks);
     }
     write_edge([&] { enter(op, {}); });
@@ -236,6 +238,7 @@ class LaneWriter {
     left_ = checked_ = check_due_ = ticks;
     polling_ = false;
     held_.take();
+    lane_->edges.hold({});
     push(ticks, 0, {Action::start});
   }
 
@@ -258,6 +261,7 @@ class LaneWriter {
   [[gnu::noinline]] void write_held(std::uint64_t until_ticks) {
     for (const HeldEdges::Edge& edge : held_.take())
       write_edge([&] { enter_at(std::min(edge.ticks, until_ticks), edge.op, {}); });
+    lane_->edges.hold({});
   }
 
   // Whether the time since the last poll or held edge is too much for a loop that only waits. In a

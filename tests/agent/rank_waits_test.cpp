@@ -26,6 +26,9 @@ class TimedRank {
     from_barrier_to_barrier_ = writer.add_op({barrier, barrier});
     to_first_edge_ = writer.add_op({barrier, edge});
     to_next_edge_ = writer.add_op({edge, edge});
+    const timeline::SiteIndex region = site("");
+    to_region_ = writer.add_op({barrier, region});
+    out_of_region_ = writer.add_op({region, edge});
     host_.memory[0].lanes_used = 1;
     lane_.start();
   }
@@ -39,6 +42,20 @@ class TimedRank {
       host_.now += piece_ns;
       if (polls) lane_.poll(1), lane_.poll_failed();
       lane_.cross_edge(to_next_edge_);
+    }
+  }
+  // The region of the step before ends first.
+  void poll_and_work_in_a_region(Nanos work_ns, int polls, Nanos between_polls_ns) {
+    if (std::exchange(in_region_, true)) lane_.cross_edge(out_of_region_);
+    lane_.enter(to_barrier_, {});
+    host_.now += 10 * kMicro;
+    if (lane_.returned()) lane_.leave();
+    for (int poll = 0; poll < polls; ++poll)
+      host_.now += kMicro, lane_.poll(1), lane_.poll_failed();
+    lane_.cross_edge(to_region_, true);
+    for (Nanos worked_ns = 0; worked_ns < work_ns; worked_ns += between_polls_ns) {
+      if (worked_ns > 0) lane_.poll(2), lane_.poll_failed();
+      host_.now += std::min(between_polls_ns, work_ns);
     }
   }
   void poll_after_barrier(Nanos work_ns, Nanos piece_ns, bool as_a_wait) {
@@ -78,6 +95,9 @@ class TimedRank {
   timeline::OpIndex from_barrier_to_barrier_ = 0;
   timeline::OpIndex to_first_edge_ = 0;
   timeline::OpIndex to_next_edge_ = 0;
+  timeline::OpIndex to_region_ = 0;
+  timeline::OpIndex out_of_region_ = 0;
+  bool in_region_ = false;
 };
 
 // The shortest pieces lap the ring of entries.
@@ -110,6 +130,21 @@ TEST(RegionEdges, AmongPollsDoNotMakeAWaiterTheHolder) {
   for (const Nanos work_ms : {100, 100, 100, 3'000})
     rank.begin_step(work_ms * kMilli, kMilli, true);
   EXPECT_EQ(rank.stands_still_ns(), 0);
+}
+
+TEST(Polls, BeforeARegionDoNotMakeItsUsualWorkAHang) {
+  for (const int polls : {0, 1, 5}) {
+    for (const Nanos between_polls_ns : {100 * kMicro, 10 * kSecond}) {
+      TimedRank rank;
+      for (int step = 0; step < 6; ++step) {
+        rank.poll_and_work_in_a_region(2 * kSecond, polls, between_polls_ns);
+        const Nanos still_ns = rank.stands_still_ns();
+        EXPECT_TRUE(step < 2 || still_ns == 0) << polls << " " << between_polls_ns;
+      }
+      rank.poll_and_work_in_a_region(5 * kSecond, polls, between_polls_ns);
+      EXPECT_NEAR(rank.stands_still_ns(), 5 * kSecond, kMilli) << polls << " " << between_polls_ns;
+    }
+  }
 }
 
 TEST(Polls, ThatGoOnForLongInEveryStepAreAHangOnlyAfterTwiceAsLong) {

@@ -175,3 +175,11 @@ def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
         if rank.environ()["OMPI_COMM_WORLD_RANK"] != "2":
             rank.send_signal(signal.SIGUSR1)
     assert hang_of_over(2.5 * before_ns + 1e9)["held_up_by"] == "2"
+
+
+@pytest.mark.parametrize("rank, states", [
+    ("1", {"ocean": "stalled", "air": "running"}), ("3", {"ocean": "running", "air": "stalled"})])
+def test_only_the_barriers_of_a_hung_part_read_stalled(lastin, build, rank, states):  # noqa: F811
+    start_stalled(lastin, build(OPENMPI, "stuck_part.c"), rank, "auto", (rank, ""))
+    wait_until(lambda: states.items() <= {
+        row["barrier"]: row["state"] for row in status_rows(lastin, "barrier")}.items(), 60)

@@ -117,6 +117,16 @@ TEST(Hang, IsTakenBackByASuccessorThatCannotMeetTheOthers) {
   EXPECT_TRUE(watched.at(3'500 * kMilli).empty());
 }
 
+TEST(Hang, ThatEndedWhileNoAgentRanIsTakenBackByOneThatStaysAlone) {
+  Scenario scenario = halo_that_hangs(8, 2 * kSecond);
+  scenario.steps = 600;
+  scenario.conditions.faults = {
+      {.node = NodeId{4}, .from = SimTime{} + 1'900 * kMilli, .until = SimTime{} + 20 * kSecond}};
+  WatchedJob watched(scenario, {.kills = {{NodeId{0}, SimTime{} + 2 * kSecond}}});
+  EXPECT_EQ(watched.ends_at(1'990 * kMilli).holders.to_string(), "5");
+  EXPECT_TRUE(watched.at(6 * kSecond).empty());
+}
+
 TEST(Hang, IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited) {
   Scenario scenario{.ranks = 3, .ranks_per_host = 3, .step = {{Verb::allreduce}}, .steps = 5};
   for (const std::uint32_t rank : {0, 1, 2})
@@ -212,6 +222,53 @@ TEST(Hang, OfOneComponentIsToldWhileAnotherGoesOn) {
     EXPECT_EQ(ends.holders.to_string(), "5");
     EXPECT_EQ(ends.still.to_string(), strided ? "1,3,5,7" : "4-7");
     EXPECT_TRUE(watched.at(3'400 * kMilli).empty());
+  }
+}
+
+// Ranks 4 to 7 are one part, on two hosts. The other part goes on for longer than this.
+Scenario part_that_hangs(std::uint32_t rank, Nanos length_ns, std::uint32_t fan_in = 2) {
+  Scenario scenario = two_components(false);
+  scenario.fan_in = fan_in;
+  scenario.steps = 600;
+  scenario.delays = {{3, rank, DelayKind::extra_work, length_ns}};
+  return scenario;
+}
+
+TEST(Hang, OfAPartThatWaitsForASilentHostIsTold) {
+  for (const std::uint32_t fan_in : {1, 2, 4}) {
+    Scenario scenario = part_that_hangs(7, 60 * kSecond, fan_in);
+    scenario.conditions.faults = {
+        {.node = NodeId{6}, .from = SimTime{} + 500 * kMilli, .until = SimTime{} + 5 * kSecond}};
+    WatchedJob watched(scenario);
+    const query::WaitEnds ends = watched.ends_at(4 * kSecond);
+    EXPECT_TRUE(ends.stuck && ends.holders.empty() && !ends.may_be_idle) << fan_in;
+    EXPECT_EQ(ends.still.to_string() + " " + ends.going_on.to_string(), "4-5 0-3");
+    EXPECT_EQ(watched.ends_at(8 * kSecond).holders.to_string(), "7");
+  }
+}
+
+TEST(Hang, OfAPartOutlastsTheSilenceOfItsWaitersButNotItsEnd) {
+  Scenario scenario = part_that_hangs(5, 6 * kSecond);
+  scenario.delays.push_back({3, 4, DelayKind::extra_work, 6 * kSecond});
+  scenario.conditions.faults = {
+      {.node = NodeId{6}, .from = SimTime{} + 2 * kSecond, .until = SimTime{} + 9 * kSecond}};
+  WatchedJob watched(scenario);
+  for (Nanos time_ns = 1'500 * kMilli; time_ns < 6 * kSecond; time_ns += 50 * kMilli)
+    ASSERT_EQ(watched.ends_at(time_ns).holders.to_string(), "4-5") << time_ns;
+  EXPECT_TRUE(watched.ends_at(6'500 * kMilli).holders.empty());
+}
+
+TEST(Hang, OfAPartIsNotTakenBackWhicheverAgentIsRestarted) {
+  for (const std::uint32_t agent : {0, 2, 4, 6}) {
+    for (const std::uint32_t per_host : {2, 4}) {
+      if (agent % per_host != 0) continue;
+      Scenario scenario = part_that_hangs(7, 5 * kSecond);
+      scenario.ranks_per_host = per_host;
+      WatchedJob watched(scenario, {.kills = {{NodeId{agent}, SimTime{} + 2 * kSecond}}});
+      for (Nanos time_ns = 1'500 * kMilli; time_ns < 5 * kSecond; time_ns += 20 * kMilli)
+        ASSERT_EQ(watched.ends_at(time_ns).holders.to_string(), "7") << agent << " at " << time_ns;
+      EXPECT_TRUE(watched.at(5'500 * kMilli).empty());
+    }
   }
 }
 
@@ -445,6 +502,15 @@ TEST(HangNews, ASecondCulpritIsToldOnceWhileTheFirstHangLasts) {
   EXPECT_THAT(told, testing::ElementsAre(4, 14));
 }
 
+TEST(HangNews, AHangThatIsFoundAgainIsNotToldAgain) {
+  query::HangNews news(kSecond);
+  EXPECT_TRUE(news.is_news(kSecond, 2 * kSecond, from_to(2, 2)));
+  news.saw_none();
+  EXPECT_FALSE(news.is_news(kSecond, 5 * kSecond, from_to(2, 2)));
+  news.saw_none();
+  EXPECT_TRUE(news.is_news(6'100 * kMilli, kSecond, from_to(2, 2)));
+}
+
 TEST(WaitGraph, AnIrregularMeshIsBoundedAndKeepsItsHolder) {
   constexpr std::uint32_t kRanks = 600;
   JobStall all;
@@ -467,6 +533,8 @@ TEST(StallPiece, IsRefusedIfCutShortOrAboutOtherRanks) {
   EXPECT_EQ(decode_job_stall(piece, 4), stall);
   EXPECT_THROW(decode_job_stall(piece, 3), Malformed);
   stall.dead_since = from_to(3, 3);
+  EXPECT_EQ(decode_job_stall(encode_job_stall(stall), 4), stall);
+  stall.silent = from_to(0, 1);
   EXPECT_EQ(decode_job_stall(encode_job_stall(stall), 4), stall);
   for (std::size_t size = 0; size < piece.size(); ++size)
     EXPECT_THROW(decode_job_stall(piece.substr(0, size), 4), Malformed);

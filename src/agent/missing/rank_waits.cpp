@@ -120,9 +120,17 @@ class LaneTail {
     return open;
   }
 
-  // Of the work that has lately followed the latest call or edge.
-  [[nodiscard]] std::uint64_t usual_work_ticks() const {
-    const timeline::SiteIndex from = site_after(op_);
+  // Since when the thread has been in its call or its work, and the op before that. An edge after a
+  // failed poll has no entry yet. It counts once it is plainly no part of a loop of polls.
+  [[nodiscard]] timeline::EdgeRuns::Span stretch(const RunClock& clock) const {
+    const timeline::EdgeRuns::Span held = lane_->edges.held();
+    const bool lasts = held.op != 0 && held.ticks >= ticks() &&
+                       clock.horizon() - clock.at(held.ticks) >= kShortestWorkNs;
+    return lasts ? held : timeline::EdgeRuns::Span{ticks(), op_};
+  }
+  // Of the work that has lately followed that op.
+  [[nodiscard]] std::uint64_t usual_work_ticks(std::uint64_t after) const {
+    const timeline::SiteIndex from = site_after(after);
     std::vector<std::uint64_t> lengths;
     for (const timeline::OpTotals& op : std::span(ops()).first(rank_->ops() + 1)) {
       if (op.ends.load().from != from) continue;
@@ -258,7 +266,10 @@ const LaneTail& leading_thread(Rank& rank, const std::vector<LaneTail>& tails, c
 // Whether the thread has twice before been at the same place for half as long.
 bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
   if (clock.length_ns(tail.edges_ticks()) >= kShortestWorkNs) return false;
-  const RunTime began = clock.at(tail.ticks());
+  const auto [began_ticks, after] = tail.stretch(clock);
+  const RunTime began = clock.at(began_ticks);
+  const SiteName* const site =
+      after != 0 ? rank.op(static_cast<timeline::OpIndex>(after)).kind->to : nullptr;
   const bool in_call = tail.in_call();
   const bool polls = tail.polls(clock.horizon_ticks());
   const std::span<const Stretch> kept = rank.lanes()[tail.index()].kept({}, began);
@@ -266,20 +277,21 @@ bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
   for (auto one = kept.rbegin(); one != kept.rend() && precedents < 2; ++one) {
     if (2 * (one->to - one->from) < clock.horizon() - began) continue;
     const OpKind& kind = *rank.op(one->op).kind;
-    if (one->call == (in_call || polls) && (in_call ? kind.to : kind.from) == tail.site())
-      ++precedents;
+    if (one->call == (in_call || polls) && (in_call ? kind.to : kind.from) == site) ++precedents;
   }
   return precedents == 2;
 }
 
 bool is_overdue(const LaneTail& tail, const RunClock& clock) {
   const std::uint64_t now_ticks = clock.horizon_ticks();
-  const std::uint64_t work_ticks = now_ticks - std::min(tail.ticks(), now_ticks);
+  const auto [began_ticks, after] = tail.stretch(clock);
+  const std::uint64_t work_ticks = now_ticks - std::min(began_ticks, now_ticks);
   const std::uint64_t edges_ticks = tail.edges_ticks();
   const auto is_long = [&](std::uint64_t ticks) {
     return clock.length_ns(ticks) >= kShortestWorkNs;
   };
-  return ((edges_ticks == 0 || is_long(work_ticks)) && work_ticks > 2 * tail.usual_work_ticks()) ||
+  return ((edges_ticks == 0 || is_long(work_ticks)) &&
+          work_ticks > 2 * tail.usual_work_ticks(after)) ||
          (is_long(edges_ticks) && edges_ticks > 2 * tail.usual_edges_ticks());
 }
 

@@ -59,9 +59,20 @@ bool has_spread(const JobStall& before, const JobStall& now) {
          !waiters.all.without(waiters.in_finalize).without(Waiters(before).all).empty();
 }
 
+// Ranks whose agents have fallen silent still wait, as long as all that held them up are seen not
+// to have moved.
+JobStall with_silent_waiters(JobStall now, const JobStall& before) {
+  const NodeSet holders = before.ranks().without(Waiters(before).all);
+  if (!before.partial || holders.empty() || !holders.without(now.ranks()).empty()) return now;
+  if (const JobStall waiters = before.of(now.silent.without(now.ranks())); !waiters.empty())
+    now.add(waiters);
+  return now;
+}
+
 }  // namespace
 
-void SavedStall::update(const JobStall& whole, const JobStall& unusual, Stage stage) {
+void SavedStall::update(const JobStall& whole, const JobStall& heard, Stage stage) {
+  const JobStall unusual = with_silent_waiters(heard, saved_);
   JobStall seen = unusual;
   seen.add(whole);
   const NodeSet dead = seen.ranks(JobStall::Doing::dead);

@@ -14,9 +14,9 @@ class SavedStall {
     finalized     // With no rank dead.
   };
 
-  // `whole` has all ranks that are heard of, or is empty, and `unusual` has some. A rank that goes
+  // `whole` has all ranks that are heard of, or is empty, and `heard` has some. A rank that goes
   // on must be missing from both at least once.
-  void update(const JobStall& whole, const JobStall& unusual, Stage stage);
+  void update(const JobStall& whole, const JobStall& heard, Stage stage);
   void lasted_until(Nanos time_ns) { saved_.seen_ns = saved_.empty() ? 0 : time_ns; }
   [[nodiscard]] const JobStall& get() const { return saved_; }
 

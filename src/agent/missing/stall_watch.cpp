@@ -17,6 +17,8 @@ constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
 constexpr Nanos kLaunchersDelayNs = 250 * kMilli;
 // Once agents have met anew, all have looked at their ranks and reported by then.
 constexpr Nanos kFindingAgainNs = kSecond;
+// Agents that can reach each other have met anew by then.
+constexpr Nanos kMeetingAgainNs = 3 * kSecond;
 // Between these, looks are an eighth of the stall apart.
 constexpr Nanos kClosestLooksNs = kSecond;
 constexpr Nanos kFurthestLooksNs = 60 * kSecond;
@@ -31,16 +33,18 @@ JobStall keeping_stack(JobStall now, const JobStall& before) {
 
 }  // namespace
 
-StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock,
+StallWatch::StallWatch(Post& post, const Tree& agents, Ranks& ranks, const RunClock& clock,
                        Placement& placement, RecordSink& sink, bool is_successor)
     : post_(post),
-      family_(std::move(family)),
+      agents_(agents),
+      parent_(agents.parent(placement.self())),
+      children_(agents.children(placement.self())),
       ranks_(ranks),
       clock_(clock),
       placement_(placement),
       sink_(sink),
       watched_(ranks.all().size()),
-      changed_(is_successor && !family_.parent),
+      changed_(is_successor && !parent_),
       told_(changed_),
       inherits_(changed_) {}
 
@@ -109,8 +113,14 @@ void StallWatch::review(const NodeSet& silent_agents) {
 
 void StallWatch::review_alone() {
   const std::uint64_t called_ticks = latest_call_ticks();
-  if (called_ticks > called_alone_ticks_.value_or(called_ticks) && changed_ && !over_) tell();
-  called_alone_ticks_ = called_ticks;
+  const std::uint64_t before =
+      std::exchange(called_alone_ticks_, called_ticks).value_or(called_ticks);
+  if (!first_alone_ticks_) first_alone_ticks_ = called_ticks;
+  // Ranks that had not stood still may be of another part than the one that hangs.
+  const bool goes_on = called_ticks > before &&
+                       (clock_.length_ns(called_ticks - before) >= kShortestStallNs ||
+                        clock_.length_ns(called_ticks - *first_alone_ticks_) >= kMeetingAgainNs);
+  if (goes_on && changed_ && !over_) tell();
 }
 
 void StallWatch::review_ranks() {
@@ -138,14 +148,18 @@ void StallWatch::review_ranks() {
 
 void StallWatch::review_children(const NodeSet& silent_agents) {
   NodeSet silent;
-  for (const NodeId child : family_.children) {
+  for (const NodeId child : children_) {
     if (!silent_agents.contains(child)) continue;
     silent.add(child);
     // Its ranks may well have gone on, unless it was killed along with them.
     Report& report = reports_[child];
     if (!ends_.any_dead) report = {.lapsed = report.lapsed || !report.whole.empty()};
   }
-  changed_ |= std::exchange(silent_, silent) != silent;
+  if (std::exchange(silent_, silent) == silent) return;
+  changed_ = true;
+  NodeSet below;
+  for (const NodeId child : silent.nodes()) below.add(agents_.subtree(child));
+  unheard_ = placement_.served_by(below);
 }
 
 JobStall StallWatch::look_at_dead(Rank& rank) {
@@ -183,32 +197,32 @@ void StallWatch::tell() {
     return !report.whole.empty() || report.lapsed || silent_.contains(child);
   };
   JobStall whole;
-  if (!own_.empty() && std::ranges::all_of(family_.children, may_be_still)) {
+  if (!own_.empty() && std::ranges::all_of(children_, may_be_still)) {
     whole = own_;
     for (const auto& [child, report] : reports_) whole.add(report.whole);
     whole.seen_ns = clock_.horizon().ns;
   }
-  JobStall unusual{.partial = true};
+  JobStall unusual{.partial = true, .silent = unheard_};
   for (const WatchedRank& rank : watched_) unusual.add(rank.unusual);
   for (const auto& [child, report] : reports_) unusual.add(report.unusual);
   if (!unusual.empty()) unusual.seen_ns = clock_.horizon().ns;
-  if (!family_.parent) {
+  if (!parent_) {
     using enum SavedStall::Stage;
     const bool ends_well = has_finalized_ && !ends_.any_dead;
     saved_.update(whole, unusual, being_ended_ ? being_ended : ends_well ? finalized : running);
   }
-  const bool any = family_.parent ? !whole.empty() || !unusual.empty() : !saved_.get().empty();
+  const bool any = parent_ ? !whole.empty() || !unusual.empty() || !unusual.silent.empty()
+                           : !saved_.get().empty();
   if (!std::exchange(told_, any) && !any) return;
-  if (!family_.parent)
-    return sink_.add_facts(std::string(kStallLog), encode_job_stall(saved_.get()));
+  if (!parent_) return sink_.add_facts(std::string(kStallLog), encode_job_stall(saved_.get()));
   ByteWriter& out = compose(post_, Topic::stall);
   out.text(encode_job_stall(whole));
   out.bytes(encode_job_stall(unusual));
-  post_.send(*family_.parent, out.view());
+  post_.send(*parent_, out.view());
 }
 
 void StallWatch::close() {
-  if (std::exchange(over_, true) || family_.parent) return;
+  if (std::exchange(over_, true) || parent_) return;
   if (changed_ && !(inherits_ && ends_.any_dead)) tell();
 }
 
@@ -217,6 +231,7 @@ void StallWatch::withdraw() {
   own_ = {};
   watched_.clear();
   reports_.clear();
+  unheard_ = {};
   tell();
 }
 

@@ -9,6 +9,7 @@
 
 #include "agent/missing/saved_stall.h"
 #include "agent/timelines/ranks.h"
+#include "arrival/layout.h"
 #include "arrival/post.h"
 #include "record/job_stall.h"
 #include "record/sink.h"
@@ -17,21 +18,16 @@ namespace lastin::agent {
 
 class StallWatch {
  public:
-  // In the tree of all agents.
-  struct Family {
-    std::optional<NodeId> parent;
-    std::vector<NodeId> children;
-  };
-
   struct Ends {
     NodeSet dead;            // Of this host: those that have ended without MPI_Finalize.
     bool any_dead = false;   // On any host.
     bool all_ended = false;  // On this host, in either way.
   };
 
+  // `agents` is the tree of all, and must outlive this.
   // A successor takes back whatever its predecessor may have saved, unless it finds that again.
-  StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock, Placement& placement,
-             RecordSink& sink, bool is_successor);
+  StallWatch(Post& post, const Tree& agents, Ranks& ranks, const RunClock& clock,
+             Placement& placement, RecordSink& sink, bool is_successor);
 
   // Call these in each turn, the second after the ranks' refresh.
   void on_ends(Ends ends) { ends_ = std::move(ends); }
@@ -85,7 +81,9 @@ class StallWatch {
   void tell();
 
   Post& post_;
-  Family family_;
+  const Tree& agents_;
+  std::optional<NodeId> parent_;
+  std::vector<NodeId> children_;
   Ranks& ranks_;
   const RunClock& clock_;
   Placement& placement_;
@@ -95,10 +93,11 @@ class StallWatch {
   JobStall own_;
   std::vector<WatchedRank> watched_;  // As in ranks_.
   std::map<NodeId, Report> reports_;
-  NodeSet silent_;  // Children.
-  bool changed_;    // Since tell().
-  bool told_;       // Of a stall, and not yet of its end.
-  bool inherits_;   // It has yet to replace what its predecessor saved.
+  NodeSet silent_;   // Children,
+  NodeSet unheard_;  // and all ranks below those.
+  bool changed_;     // Since tell().
+  bool told_;        // Of a stall, and not yet of its end.
+  bool inherits_;    // It has yet to replace what its predecessor saved.
   std::optional<RunTime> first_review_;
   bool over_ = false;
   Ends ends_;
@@ -107,6 +106,7 @@ class StallWatch {
   bool being_ended_ = false;
   bool has_finalized_ = false;  // All ranks here have, and it has had its last look.
   std::optional<std::uint64_t> called_alone_ticks_;
+  std::optional<std::uint64_t> first_alone_ticks_;
   SavedStall saved_;  // The first agent's.
 };
 
