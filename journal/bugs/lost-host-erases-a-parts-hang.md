@@ -7,5 +7,6 @@ Fixed. Found by a model testing 44e8e77.
 **Cause.** A silent agent's report is dropped, so nobody was known to wait.
 
 **Fix.** Silent ranks keep their saved waits for as long as all that held the part up are seen not to have moved.
+The kill that followed then reached the healthy part first, and the hang was dated from that. So the death of ranks that a part does not wait for now leaves it as it was.
 
-**Test.** `Hang.OfAPartOutlastsTheSilenceOfItsWaitersButNotItsEnd` in `tests/query/hang_test.cpp`.
+**Test.** `Hang.OfAPartOutlastsTheSilenceOfItsWaitersButNotItsEnd` and `SavedStall.OfAPartChangesOnlyWithTheDeathOfARankThatItAwaits` in `tests/query/hang_test.cpp`.

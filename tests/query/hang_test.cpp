@@ -1,6 +1,7 @@
 // From simulated jobs that stand still, through what their agents save, to who is named.
 #include <gmock/gmock.h>
 
+#include "agent/missing/saved_stall.h"
 #include "mpi_sim/job.h"
 #include "query/generation.h"
 #include "query/run_watch.h"
@@ -487,6 +488,25 @@ TEST(WaitGraph, APartThatWaitsOutsideMpiMayBeIdleWhileOthersGoOn) {
     stall.waits[{WaitKind::peer, 1}] = from_to(0, 0);
     EXPECT_EQ(query::follow_waits(stall, 3).may_be_idle, doing == JobStall::Doing::blocked);
     EXPECT_FALSE(query::follow_waits(stall, 2).may_be_idle);
+  }
+}
+
+// Rank 3 waits for rank 2, and perhaps for 1. Ranks 0 and 1 then die, the second by the launcher.
+TEST(SavedStall, OfAPartChangesOnlyWithTheDeathOfARankThatItAwaits) {
+  for (const bool awaits_the_dead : {false, true}) {
+    JobStall part{.since_ns = kSecond, .partial = true};
+    part.places = {{{JobStall::Doing::blocked}, from_to(2, 2)},
+                   {{JobStall::Doing::in_call}, from_to(3, 3)}};
+    part.waits[{WaitKind::maybe_peer, -1}] = from_to(3, 3);
+    if (awaits_the_dead) part.waits[{WaitKind::maybe_peer, -2}] = from_to(3, 3);
+    JobStall ended = part;
+    ended.since_ns = 9 * kSecond;
+    ended.places[{JobStall::Doing::dead}] = from_to(0, 1);
+    ended.waits[{WaitKind::any, 0, from_to(0, 3)}] = from_to(1, 1);
+    agent::SavedStall saved;
+    for (const JobStall& look : {part, ended})
+      saved.update({}, look, agent::SavedStall::Stage::running);
+    EXPECT_EQ(saved.get(), awaits_the_dead ? ended : part);
   }
 }
 

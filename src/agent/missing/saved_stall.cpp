@@ -55,8 +55,23 @@ bool has_gone_on(const JobStall& before, const JobStall& now) {
 // Where only a part stood still, that may have been idle, and the others now wait for the dead.
 bool has_spread(const JobStall& before, const JobStall& now) {
   const Waiters waiters(now);
+  const NodeSet living = waiters.all.without(now.ranks(JobStall::Doing::dead));
   return before.partial &&
-         !waiters.all.without(waiters.in_finalize).without(Waiters(before).all).empty();
+         !living.without(waiters.in_finalize).without(Waiters(before).all).empty();
+}
+
+// All that has been added to a part's hang is the death of ranks that it does not wait for.
+bool only_bystanders_died(const JobStall& before, const JobStall& now) {
+  const NodeSet added = now.ranks().without(before.ranks());
+  if (!before.partial || added.empty() || !added.without(now.ranks(JobStall::Doing::dead)).empty())
+    return false;
+  return std::ranges::none_of(before.waits, [&](const auto& entry) {
+    const auto& [wait, waiters] = entry;
+    if (!wait.among.empty()) return added.without(wait.among) != added;
+    return std::ranges::any_of(waiters.nodes(), [&, distance = wait.key](NodeId rank) {
+      return added.contains(static_cast<NodeId>(raw(rank) + distance));
+    });
+  });
 }
 
 // Ranks whose agents have fallen silent still wait, as long as all that held them up are seen not
@@ -87,7 +102,8 @@ void SavedStall::update(const JobStall& whole, const JobStall& heard, Stage stag
   } else if (!dead.empty() && dead == seen.ranks()) {
     if (!stands) saved_ = {};
   } else if (stands && !has_spread(saved_, seen) &&
-             (!newly_dead.empty() || holders_gave_up(saved_, seen))) {
+             (!newly_dead.empty() || holders_gave_up(saved_, seen) ||
+              only_bystanders_died(saved_, seen))) {
     saved_.seen_ns = std::max(whole.seen_ns, unusual.seen_ns);
     saved_.dead_since = newly_dead;
   } else {
