@@ -97,7 +97,11 @@ Catalogue catalogue_so_far(const Poll& poll) {
     for (auto& [id, quorum] : catalogue.logs) quorum.add(*voter.reply, held[id]);
   }
   if (!whole(poll)) catalogue.doubt = poll.doubt("what the store holds");
-  catalogue.may_lack_runs = poll.voters().size() > kReplicas && absent_could_save(poll);
+  const auto lacks_job = [](const Poll::Voter& voter) {
+    return voter.reply && voter.reply->lacks_job;
+  };
+  catalogue.may_lack_runs = (poll.voters().size() > kReplicas && absent_could_save(poll)) ||
+                            std::ranges::count_if(poll.voters(), lacks_job) > 1;
   return catalogue;
 }
 
