@@ -12,8 +12,10 @@ A handler that begins later is left out, since a kill sends the waiting ranks in
 
 **Failed at first.** A blocked thread's frame pointer is guessed from a return address that follows a call, and an unoptimised handler's follows none. The end of a handler now counts too.
 
+A model then found that ranks which called MPI from a handler, as for a checkpoint, no longer counted as waiting. So a handler with such a call inside it is left out.
+
 **Not built.** Wrapping the program's handlers, which changes what `sigaction` shows. Letting the agent read the stack, which Yama forbids at many sites.
 
 **Cost.** One wake-up of the watchdog in each call of over half a second. A handler that spins is found only with perf events, since no signal is sent into MPI.
 
-**Test.** `test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named` and the test after it, in `tests/e2e/test_mpi_hangs.py`.
+**Test.** `test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named` and the two tests after it, in `tests/e2e/test_mpi_hangs.py`.

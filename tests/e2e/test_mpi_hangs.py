@@ -163,6 +163,14 @@ def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(
     assert "freeze" in [frame["function"] for frame in hung["stack"]]
 
 
+def test_ranks_that_call_mpi_from_a_handler_wait_there(lastin):
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", "-DSPINS=0")
+    start_stalled(lastin, program, "checkpoint", "auto", ("1", ""))
+    [hang] = wait_until(lambda: [row for row in status_rows(lastin, "hang")
+                                 if row["duration_ns"] > 2e9], 60, "further looks")
+    assert (hang["held_up_by"], hang["waiting"]) == ("1", "0,2-3")
+
+
 def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
     def hang_of_over(length_ns):
         return wait_until(lambda: [row for row in status_rows(lastin, "hang")

@@ -23,6 +23,18 @@ bool is_nameless(const SourcePlace& place) {
   return place.function.find("+0x") != std::string::npos;
 }
 
+// A handler may call MPI itself. Then the probe's frame has that library's inside it, where that of
+// a stand-in for the C library has only the system's.
+bool is_in_handler(const std::vector<timeline::ReturnAddress>& frames) {
+  using timeline::ReturnAddress;
+  const auto signal = std::ranges::find_if(frames, &ReturnAddress::at_signal);
+  const auto own = std::ranges::find_if_not(frames.begin(), signal, timeline::is_system_library,
+                                            &ReturnAddress::module);
+  return signal != frames.end() && std::none_of(own, signal, [](const ReturnAddress& frame) {
+           return timeline::file_starts_with(frame.module, {"liblastin-for-"});
+         });
+}
+
 }  // namespace
 
 Trace::Calls Trace::calls() const {
@@ -200,7 +212,7 @@ Trace Samples::trace_of(const Taken& one) {
               .on_time = one.header.on_time};
   const std::vector<timeline::ReturnAddress> frames =
       host_.unwind(rank_.id(), one.ring->at(one.position));
-  trace.in_handler = std::ranges::any_of(frames, &timeline::ReturnAddress::at_signal);
+  trace.in_handler = is_in_handler(frames);
   const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
                                             &timeline::ReturnAddress::module);
   if (own == frames.end()) return trace;

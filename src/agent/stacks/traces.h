@@ -18,7 +18,7 @@ struct Trace {
   std::size_t team_frames = 0;  // Own ones that OpenMP called, if it did.
   bool waits_for_team = false;
   bool waits_for_thread = false;  // As in a join, or on a lock.
-  bool in_handler = false;        // Of a signal.
+  bool in_handler = false;        // Of a signal, and not in a call of MPI's that this has made.
   timeline::Sample::Kind kind{};
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
