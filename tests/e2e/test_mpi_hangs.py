@@ -163,6 +163,14 @@ def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(
     assert "freeze" in [frame["function"] for frame in hung["stack"]]
 
 
+def test_ranks_that_call_mpi_from_a_handler_wait_there(lastin):
+    program = build_plain(lastin.folder / "program", "stuck_in_handler.c", "-DSPINS=0")
+    start_stalled(lastin, program, "checkpoint", "auto", ("1", ""))
+    [hang] = wait_until(lambda: [row for row in status_rows(lastin, "hang")
+                                 if row["duration_ns"] > 2e9], 60, "further looks")
+    assert (hang["held_up_by"], hang["waiting"]) == ("1", "0,2-3")
+
+
 def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
     def hang_of_over(length_ns):
         return wait_until(lambda: [row for row in status_rows(lastin, "hang")
@@ -175,3 +183,11 @@ def test_a_waiting_rank_that_enters_a_handler_later_holds_up_no_job(lastin):
         if rank.environ()["OMPI_COMM_WORLD_RANK"] != "2":
             rank.send_signal(signal.SIGUSR1)
     assert hang_of_over(2.5 * before_ns + 1e9)["held_up_by"] == "2"
+
+
+@pytest.mark.parametrize("rank, states", [
+    ("1", {"ocean": "stalled", "air": "running"}), ("3", {"ocean": "running", "air": "stalled"})])
+def test_only_the_barriers_of_a_hung_part_read_stalled(lastin, build, rank, states):  # noqa: F811
+    start_stalled(lastin, build(OPENMPI, "stuck_part.c"), rank, "auto", (rank, ""))
+    wait_until(lambda: states.items() <= {
+        row["barrier"]: row["state"] for row in status_rows(lastin, "barrier")}.items(), 60)
