@@ -25,13 +25,17 @@ struct Recorded {
     }
     return sum_ns;
   }
-  [[nodiscard]] Nanos path_ns(std::string_view source) const {
+  // Of the ops that end there, and whose names have that `text`.
+  [[nodiscard]] Nanos path_ns(std::string_view source, std::string_view text = {}) const {
     Nanos sum_ns = 0;
     for (const TotalsWindow& window : ledger.totals()) {
       if (!window.path) continue;
       for (const PathTotals& row : window.path->rows) {
-        if (window.path->kinds[row.op] == PathKind::op && window.ops[row.op].source() == source)
+        const Label& op = window.ops[row.op];
+        if (window.path->kinds[row.op] == PathKind::op && op.source() == source &&
+            op.name().find(text) != std::string_view::npos) {
           sum_ns += row.path_ns;
+        }
       }
     }
     return sum_ns;
@@ -164,6 +168,23 @@ TEST(HealthyOps, OfASolverKeepTheirTimeOnThePath) {
     scenario.order.push_back(3);
   }
   EXPECT_NEAR(Recorded(scenario).path_ns("model.f90:2"), 40 * 12 * 800 * kMicro, 20 * kMilli);
+}
+
+TEST(HealthyOps, OfASolversFirstIterationStandInForNoOthers) {
+  for (const std::uint32_t turns : {3, 6}) {
+    Scenario scenario{.ranks = 4, .ranks_per_host = 4, .jitter = 0.01};
+    scenario.step = {{Verb::allreduce, 200 * kMilli, 0, 1, "physics"},
+                     {Verb::sendrecv, 400 * kMicro},
+                     {Verb::allreduce, 200 * kMicro, 0, 1, "norm"}};
+    for (int step = 0; step < 100; ++step) {
+      scenario.order.push_back(0);
+      for (std::uint32_t turn = 0; turn < turns; ++turn)
+        scenario.order.insert(scenario.order.end(), {1, 2});
+    }
+    const Recorded run(scenario);
+    EXPECT_NEAR(run.path_ns("model.f90:2", "physics"), 40 * kMilli, 2 * kMilli);
+    EXPECT_NEAR(run.path_ns("model.f90:2", "norm"), (turns - 1) * 40 * kMilli, 5 * kMilli);
+  }
 }
 
 TEST(BriefDelays, ThatRecurAreNoInterrupts) {

@@ -99,17 +99,27 @@ bool PathAccount::awaits_answers(std::span<const Walked> walked) const {
       walked, [&](const Walked& one) { return one.inquiry && seldom_.awaits(*one.inquiry); });
 }
 
-void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place,
+// Past a few, the last takes all others.
+PathAccount::Alike& PathAccount::PlaceAccount::after(const PlaceAccount* before) {
+  constexpr std::size_t kMostStarts = 8;
+  for (auto& [start, alike] : by_start) {
+    if (start == before) return alike;
+  }
+  if (by_start.size() < kMostStarts) by_start.emplace_back(before, Alike());
+  return by_start.back().second;
+}
+
+void PathAccount::add_walked(const Record& record, const Walked& walked, Alike& alike,
                              bool judged) {
   double rest_ns = static_cast<double>(record.duration_ns) - walked.shares.path_ns();
   record.each_cause([&](const Cause& cause) { rest_ns -= static_cast<double>(cause.excess_ns()); });
   window_.shares().add(walked.shares);
-  (walked.whole ? window_.shares().at(PathKind::barrier).path_ns : place.skimmed_ns) +=
+  (walked.whole ? window_.shares().at(PathKind::barrier).path_ns : alike.skimmed_ns) +=
       std::max(rest_ns, 0.0);
   if (!walked.is_sample()) return;
-  if (std::exchange(place.stale, false)) place.sample = {};
+  if (std::exchange(alike.stale, false)) alike.sample = {};
   PathShares& sample =
-      judged ? place.sample : place.unjudged.emplace_back(record.duration_ns, PathShares()).second;
+      judged ? alike.sample : alike.unjudged.emplace_back(record.duration_ns, PathShares()).second;
   sample.add(walked.shares);
   // The generations that it stands for have no causes, so their runs keep their whole length.
   for (const PathShare& one : walked.shares.all()) {
@@ -126,16 +136,23 @@ void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAc
 
 void PathAccount::stand_in() {
   for (auto& [key, place] : places_) {
-    for (const auto& [length_ns, path] : std::exchange(place.unjudged, {})) {
-      if (length_ns <= 2 * place.usual_ns.value_or(length_ns)) place.sample.add(path);
+    const PathShares* any = nullptr;  // For those that have no sample of their own.
+    for (auto& [start, alike] : place.by_start) {
+      for (const auto& [length_ns, path] : std::exchange(alike.unjudged, {})) {
+        if (length_ns <= 2 * place.usual_ns.value_or(length_ns)) alike.sample.add(path);
+      }
+      if (any == nullptr || !alike.sample.all().empty()) any = &alike.sample;
     }
-    const bool folds = std::ranges::any_of(
-        place.sample.all(), [](const PathShare& share) { return share.folded_ns > 0; });
-    PathShares& shares = window_.shares();
-    shares.add_like(place.sample, &PathShare::path_ns, std::exchange(place.unwalked_ns, 0));
-    shares.add_like(place.sample, folds ? &PathShare::folded_ns : &PathShare::path_ns,
-                    std::exchange(place.skimmed_ns, 0));
-    place.stale = true;
+    for (auto& [start, alike] : place.by_start) {
+      const PathShares& sample = alike.sample.all().empty() ? *any : alike.sample;
+      const bool folds = std::ranges::any_of(
+          sample.all(), [](const PathShare& share) { return share.folded_ns > 0; });
+      PathShares& shares = window_.shares();
+      shares.add_like(sample, &PathShare::path_ns, std::exchange(alike.unwalked_ns, 0));
+      shares.add_like(sample, folds ? &PathShare::folded_ns : &PathShare::path_ns,
+                      std::exchange(alike.skimmed_ns, 0));
+      alike.stale = true;
+    }
   }
 }
 
@@ -151,6 +168,9 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
     if (walked[i].inquiry) seldom_.charge(*walked[i].inquiry, columns.walked[i], walked[i].shares);
   }
   std::vector<TotalsWindow> windows;
+  const auto alike_of = [&](std::uint32_t place) -> Alike& {
+    return places[place]->after(std::exchange(last_place_, places[place]));
+  };
   const auto count = [&](std::size_t row) {
     window_.count(columns.first + row, columns.triggered_ns[row], columns.duration_ns(row));
     if (!window_.full()) return;
@@ -169,7 +189,7 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
               window_.shares().at(PathKind::op, columns.ready_last[row], ops[place]->work);
           ++share.runs;
           share.path_ns += static_cast<double>(op_ns);
-          places[place]->unwalked_ns += static_cast<double>(columns.duration_ns(row) - op_ns);
+          alike_of(place).unwalked_ns += static_cast<double>(columns.duration_ns(row) - op_ns);
           count(row);
         }
       },
@@ -178,7 +198,7 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
         if (path.dropped) return;
         const std::size_t row = record.generation - columns.first;
         const std::uint32_t place = columns.place[row];
-        add_walked(record, path, *places[place], columns.places[place].usual_ns.has_value());
+        add_walked(record, path, alike_of(place), columns.places[place].usual_ns.has_value());
         count(row);
       });
   return windows;

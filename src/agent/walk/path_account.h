@@ -66,15 +66,22 @@ class PathAccount {
       return count > 1 ? (latest - first) / (count - 1) : 0;
     }
   };
-  struct PlaceAccount {
+  // Some generations that end at one place.
+  struct Alike {
     PathShares sample;  // Without the op that arrived, which every row has.
     // Generations from before the place had a usual length, with their own. Any may be unusual.
     std::vector<std::pair<Nanos, PathShares>> unjudged;
-    std::optional<Nanos> usual_ns;
     bool stale = false;  // The sample is of an earlier window.
     // In this window: the rest of plain rows, and the parts of chains that were skimmed.
     double unwalked_ns = 0;
     double skimmed_ns = 0;
+  };
+  struct PlaceAccount {
+    // By the place of the generation before. A solver's first iteration begins with another op than
+    // the rest, and is the one most often sampled, since it follows a long time without a sample.
+    std::vector<std::pair<const PlaceAccount*, Alike>> by_start;
+    Alike& after(const PlaceAccount* before);
+    std::optional<Nanos> usual_ns;
     UsualPath usual;
     std::map<std::uint64_t, LeadIn> lead_ins;  // By the hash of the call before.
     const UsualPath* steps_work = nullptr;     // Of the latest of those that was a solver's.
@@ -83,7 +90,7 @@ class PathAccount {
   static bool has_steps_work(const Record& record, const Walked& walked, const PlaceAccount& place);
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
                                  std::uint64_t call_before);
-  void add_walked(const Record& record, const Walked& walked, PlaceAccount& place, bool judged);
+  void add_walked(const Record& record, const Walked& walked, Alike& alike, bool judged);
   void stand_in();
 
   PathWindow window_;
@@ -91,6 +98,7 @@ class PathAccount {
   std::map<std::uint64_t, PlaceAccount> places_;  // By the op's key.
   std::map<std::uint64_t, std::uint64_t> calls_;  // How often each was made, by its hash.
   std::uint64_t last_call_ = 0;
+  const PlaceAccount* last_place_ = nullptr;
   Marks marks_;
 };
 
