@@ -8,7 +8,7 @@ Repeated 3 of 3.
 
 **Cause,** as read from the code of that commit: time that the step's chain misses becomes standing excess, and src/query/top_costs.cpp:263 takes the op's number of runs for its number of steps, capped by whole windows.
 
-**Fix.** The step has that time as its own cause, so none of it is left as standing excess. A loop that the usual step's chain lacks, and whose runs take one rank over twice the typical time, is taken to fill the chain's fold if its pace there comes to what the step lost (`src/steps/chain_loops.cpp`).
+**Fix.** The step has that time as its own cause, so none of it is left as standing excess. A loop that the usual step's chain lacks, and whose runs take one rank over twice the typical time while its host's other ranks are on time, is taken to fill the chain's fold if its pace there comes to what the step lost (`src/steps/chain_loops.cpp`).
 
 **Cost.** Where pauses take much of such a step, the sum no longer fits, and the time is spread as before.
 

@@ -88,10 +88,14 @@ LongerLoop with_extra_links(const Chain& chain, const ChainLoop& loop, double ex
     for (const Stall& stall : link.stalls) time_ns -= stall.duration_ns - stall.typical_ns;
   }
   const double link_ns = static_cast<double>(std::max<Nanos>(time_ns, 0)) / loop.links();
-  return {op_shares(links), loop.begin,
+  const auto is_elsewhere = [&](const Link& link) { return link.node != links.front().node; };
+  return {op_shares(links),
+          loop.begin,
+          std::ranges::none_of(links, is_elsewhere),
           static_cast<std::uint32_t>(
               std::lround(static_cast<double>(loop.turns) * (usual + extra) / loop.links())),
-          std::llround(usual * link_ns), std::llround(extra * link_ns)};
+          std::llround(usual * link_ns),
+          std::llround(extra * link_ns)};
 }
 
 }  // namespace
@@ -162,6 +166,31 @@ std::optional<LongerLoop> longer_loop(const Chain& chain, const Chain& usual) {
   return longest;
 }
 
+// A loop that one rank turns alone gives it a lead, beyond any that it has in every step or by its
+// known delays. Those before the loop may have been waited out before it, or not.
+Turned who_turned(const Record& record, const LongerLoop& loop, Nanos lost_ns,
+                  std::span<const Record* const> usual) {
+  const NodeId node = record.chains.front().links[loop.link].node;
+  if (!loop.on_one_rank || node != record.ready_last) return Turned::all;
+  Nanos usual_margin_ns = 0;
+  for (const Record* path : usual.first(3 * usual.size() / 4)) {
+    if (path->ready_last == node)
+      usual_margin_ns = std::max(usual_margin_ns, path->margin_ns.value_or(0));
+  }
+  Nanos lead_ns = record.margin_ns.value_or(0) - usual_margin_ns;
+  Nanos earlier_ns = 0;
+  record.each_cause([&](const Cause& known) {
+    if (known.node != node || known.scope != CauseScope::node) return;
+    if (known.link && *known.link < loop.link) {
+      lead_ns -= known.excess_ns();
+    } else {
+      earlier_ns += known.excess_ns();
+    }
+  });
+  if (2 * (lead_ns - earlier_ns) > lost_ns) return Turned::one_rank;
+  return 2 * lead_ns > lost_ns ? Turned::cannot_tell : Turned::all;
+}
+
 std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, Nanos lost_ns) {
   const std::vector<ChainLoop> loops = loops_in(walked_links(chain));
   if (loops.empty() || !loops.back().is_open(chain)) return std::nullopt;
@@ -171,6 +200,8 @@ std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, 
   const LongerLoop whole = with_extra_links(chain, loop, in_all, 0);
   if (whole.ops.empty() || 4 * std::abs(whole.extra_ns - lost_ns) > lost_ns) return std::nullopt;
   std::optional<Cause> listed;
+  int compared = 0;
+  int alone = 0;
   for (const Link& link : walked_links(chain).subspan(loop.begin, loop.end - loop.begin)) {
     if (link.op != whole.ops[0].op || link.unusual) continue;
     if (!listed)
@@ -178,8 +209,14 @@ std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, 
     if (link.node != listed->node || !link.typical_ns) return std::nullopt;
     listed->duration_ns += link.duration_ns;
     listed->typical_ns += *link.typical_ns;
+    if (!link.activity || !link.activity->peers_ns) continue;
+    ++compared;
+    alone += 2 * *link.activity->peers_ns <= link.duration_ns ? 1 : 0;
   }
-  if (!listed || listed->duration_ns < 2 * listed->typical_ns) return std::nullopt;
+  if (!listed || listed->duration_ns < 2 * listed->typical_ns || alone < 2 ||
+      3 * alone <= 2 * compared) {
+    return std::nullopt;
+  }
   for (Nanos* time_ns : {&listed->duration_ns, &listed->typical_ns})
     *time_ns = std::llround(static_cast<double>(*time_ns) * in_all / loop.links());
   return listed;

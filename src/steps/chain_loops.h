@@ -28,6 +28,7 @@ std::vector<OpShare> op_shares(std::span<const Link> links);
 struct LongerLoop {
   std::vector<OpShare> ops;
   std::size_t link = 0;  // Its latest.
+  bool on_one_rank = false;
   std::uint32_t turns = 0;
   Nanos usual_ns = 0;
   Nanos extra_ns = 0;  // Of its further turns, with no delay in them.
@@ -35,8 +36,15 @@ struct LongerLoop {
 // The loop that turns more often than in `usual`. Nothing if none does, or if the folds hide which.
 std::optional<LongerLoop> longer_loop(const Chain& chain, const Chain& usual);
 
+// Who made a loop's further turns, which cost the step `lost_ns`. `usual` are the usual steps'
+// generations, the shortest first.
+enum class Turned : std::uint8_t { all, one_rank, cannot_tell };
+Turned who_turned(const Record& record, const LongerLoop& loop, Nanos lost_ns,
+                  std::span<const Record* const> usual);
+
 // A loop that `usual` lacks, of runs that are each too short for a cause, but which one rank takes
-// far longer for than is typical. It is taken to fill the fold if that is what the step `lost_ns`.
+// far longer for than is typical, and than its peers meanwhile. It is taken to fill the fold if
+// that is what the step `lost_ns`.
 std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, Nanos lost_ns);
 
 }  // namespace lastin

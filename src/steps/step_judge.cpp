@@ -198,7 +198,9 @@ Nanos usual_part_ns(const StepLeg& leg, const Cause& cause, const UsualStep& usu
   if (fault_ns(cause) > 0 || cause.runs > 1 || leg.runs > 1) return as_cause_ns;
   const std::vector<Nanos> runs_ns = longest_runs_ns(usual.paths_like(leg), cause.op);
   if (runs_ns.size() < kLeastUsualPaths) return as_cause_ns;
-  const Nanos as_run_ns = runs_ns[(runs_ns.size() - 1) / 2] - cause.typical_ns;
+  // A leg that is usually tiny has paths only from the steps in which it is not.
+  const Nanos as_run_ns = std::min(runs_ns[(runs_ns.size() - 1) / 2] - cause.typical_ns,
+                                   usual.part_like(leg).duration_ns);
   // The step has had its usual long run besides.
   const auto is_regular = [&](const Link& link) {
     return link.op == cause.op && !link.unusual && 4 * link.typical_ns.value_or(0) >= 3 * as_run_ns;
@@ -392,18 +394,14 @@ void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& us
   if (extra_ns <= grown.least_ns()) return;
   grown.left_ns -= extra_ns;
   const NodeId node = record.chains.front().links[loop->link].node;
-  // A rank may be last in every step, for another op.
-  Nanos usual_margin_ns = 0;
-  for (const Record* path : std::span(paths).first(3 * paths.size() / 4))
-    usual_margin_ns = std::max(usual_margin_ns, path->margin_ns.value_or(0));
-  const bool alone =
-      node == record.ready_last && 2 * (record.margin_ns.value_or(0) - usual_margin_ns) > extra_ns;
+  const Turned turned = who_turned(record, *loop, extra_ns, paths);
   add_shared(held.causes, loop->ops,
-             {.node = node,
+             {.kind = turned == Turned::cannot_tell ? CauseKind::unknown : CauseKind::op,
+              .node = node,
               .peer = node,
               .duration_ns = loop->usual_ns + extra_ns,
               .typical_ns = loop->usual_ns,
-              .scope = alone ? CauseScope::node : CauseScope::all,
+              .scope = turned == Turned::all ? CauseScope::all : CauseScope::node,
               .runs = loop->turns});
 }
 

@@ -1,6 +1,7 @@
 #include "steps/usual_step.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "blame/log_histogram.h"
@@ -35,6 +36,10 @@ std::uint64_t culprit_key(const StepLeg& leg, const Cause& cause) {
   return key;
 }
 
+bool sets_kinds_apart(Nanos gap_ns, Nanos short_ns) {
+  return gap_ns > std::max(short_ns / 3, kLeastStepExcessNs);
+}
+
 std::vector<UsualStep::Part> by_index(const std::map<std::uint64_t, UsualStep::Part>& parts) {
   std::vector<UsualStep::Part> all(parts.empty() ? 0 : parts.rbegin()->first + 1);
   for (const auto& [index, part] : parts) all[index] = part;
@@ -52,7 +57,8 @@ UsualStep::Samples UsualStep::samples_of(std::size_t kind, std::size_t most) con
   Samples found;
   for (std::size_t age = 1; age <= samples_.size() && found.size() < most; ++age) {
     const Sample& sample = samples_[(learnt_ - age) % kSamples];
-    if (kind_of(sample.step) == kind) found.push_back(&sample);
+    const Turn turn = turn_of(sample.step);
+    if (turn.kind == kind && !turn.is_longer) found.push_back(&sample);
   }
   return found;
 }
@@ -81,7 +87,7 @@ bool UsualStep::has_on_path(const Label& op) const {
 
 void UsualStep::turn_to(std::uint64_t step) {
   step_ = step;
-  own_kind_ = kind_of(step);
+  own_kind_ = turn_of(step).kind;
 }
 
 void UsualStep::set_rough(bool rough) {
@@ -149,43 +155,81 @@ std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(const Samples& sampl
   return found;
 }
 
-// Each step's kind in a cycle of that length. Empty unless there are just two clear kinds. It goes
-// by a step's place, so that no delay makes a short step pass for a long one.
-std::vector<std::size_t> UsualStep::kinds_in_cycle(std::size_t period) const {
-  const auto medians_ns = [&](Nanos Sample::*time_ns) {
-    std::vector<std::vector<Nanos>> by_turn(period);
-    for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.*time_ns);
-    std::vector<Nanos> found_ns;
-    for (std::vector<Nanos>& times_ns : by_turn) {
-      if (times_ns.size() >= kLeastSamplesOfTurn)
-        found_ns.push_back(padded_median(times_ns, times_ns.size()));
-    }
-    return found_ns;
-  };
-  const std::vector<Nanos> lengths_ns = medians_ns(&Sample::duration_ns);
+// Those of the turns that have enough samples.
+std::vector<Nanos> UsualStep::medians_by_turn(std::size_t period, Nanos Sample::*time_ns) const {
+  std::vector<std::vector<Nanos>> by_turn(period);
+  for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.*time_ns);
+  std::vector<Nanos> found_ns;
+  for (std::vector<Nanos>& times_ns : by_turn) {
+    if (times_ns.size() >= kLeastSamplesOfTurn)
+      found_ns.push_back(padded_median(times_ns, times_ns.size()));
+  }
+  return found_ns;
+}
+
+// Empty unless a cycle of that length has just two clear kinds. It goes by a step's place, so that
+// no delay makes a short step pass for a long one.
+UsualStep::Cycle UsualStep::two_kinds(std::size_t period) const {
+  const std::vector<Nanos> lengths_ns = medians_by_turn(period, &Sample::duration_ns);
   if (lengths_ns.size() < period) return {};
   const Nanos short_ns = std::ranges::min(lengths_ns);
   const Nanos gap_ns = std::ranges::max(lengths_ns) - short_ns;
-  const Nanos least_ns = std::max(short_ns / 3, kLeastStepExcessNs);
-  if (gap_ns <= least_ns) return {};
+  if (!sets_kinds_apart(gap_ns, short_ns)) return {};
   const auto is_long = [&](Nanos time_ns) { return 2 * (time_ns - short_ns) > gap_ns; };
-  const std::vector<Nanos> work_ns = medians_ns(&Sample::work_ns);
-  std::vector<std::size_t> cycle;
+  const std::vector<Nanos> work_ns = medians_by_turn(period, &Sample::work_ns);
+  Cycle cycle;
   for (std::size_t turn = 0; turn < period; ++turn) {
     const bool is_long_turn = is_long(lengths_ns[turn]);
     const Nanos off_ns = lengths_ns[turn] - short_ns - (is_long_turn ? gap_ns : 0);
     // Steps that are long by a rank's fault are no kind.
     if (8 * std::abs(off_ns) > gap_ns || (is_long_turn && !is_long(work_ns[turn]))) return {};
-    cycle.push_back(is_long_turn ? 1 : 0);
+    cycle.push_back({is_long_turn ? 1U : 0U});
   }
   const auto out_of_turn = std::ranges::count_if(samples_, [&](const Sample& sample) {
-    return cycle[sample.step % period] == 1 ? !is_long(sample.duration_ns)
-                                            : is_long(sample.work_ns);
+    return cycle[sample.step % period].kind == 1 ? !is_long(sample.duration_ns)
+                                                 : is_long(sample.work_ns);
   });
-  if (2 * std::ranges::count(cycle, 1U) < std::ssize(cycle) ||
+  if (2 * std::ranges::count(cycle, 1U, &Turn::kind) < std::ssize(cycle) ||
       7 * out_of_turn > std::ssize(samples_))
     return {};
   return cycle;
+}
+
+// As when two parts of a model have different periods. Each turn is a kind, unless it is far longer
+// than the median one, as with output. Empty unless the steps keep to their turns' lengths.
+UsualStep::Cycle UsualStep::several_kinds(std::size_t period) const {
+  const std::vector<Nanos> lengths_ns = medians_by_turn(period, &Sample::duration_ns);
+  if (lengths_ns.size() < period) return {};
+  const std::vector<Nanos> work_ns = medians_by_turn(period, &Sample::work_ns);
+  std::vector<std::size_t> turns(period);
+  std::iota(turns.begin(), turns.end(), 0);
+  std::ranges::stable_sort(turns, {}, [&](std::size_t turn) { return lengths_ns[turn]; });
+  const std::size_t median = period / 2;
+  const Nanos gap_ns = lengths_ns[turns[median]] - lengths_ns[turns[0]];
+  if (!sets_kinds_apart(gap_ns, lengths_ns[turns[0]])) return {};
+  const auto faults_ns = [&](std::size_t turn) { return lengths_ns[turn] - work_ns[turn]; };
+  Cycle cycle(period, {median, true});
+  for (std::size_t kind = 0; kind < period; ++kind) {
+    const bool by_fault = 4 * (faults_ns(turns[kind]) - faults_ns(turns[0])) > gap_ns;
+    if (by_fault && kind <= median) return {};
+    if (by_fault || lengths_ns[turns[kind]] > 2 * lengths_ns[turns[median]]) break;
+    cycle[turns[kind]] = {kind};
+  }
+  const auto out_of_turn = std::ranges::count_if(samples_, [&](const Sample& sample) {
+    const Nanos length_ns = lengths_ns[sample.step % period];
+    return 4 * std::max(length_ns - sample.duration_ns, sample.work_ns - length_ns) > gap_ns;
+  });
+  return 7 * out_of_turn > std::ssize(samples_) ? Cycle() : cycle;
+}
+
+UsualStep::Cycle UsualStep::find_cycle() const {
+  for (const auto kinds : {&UsualStep::two_kinds, &UsualStep::several_kinds}) {
+    for (std::size_t period = 2; period <= kLongestCycle && samples_.size() >= kLeastSamplesOfCycle;
+         ++period) {
+      if (Cycle cycle = (this->*kinds)(period); !cycle.empty()) return cycle;
+    }
+  }
+  return Cycle(1);
 }
 
 UsualStep::Kind UsualStep::usual_of(const Samples& samples) {
@@ -204,13 +248,8 @@ UsualStep::Kind UsualStep::usual_of(const Samples& samples) {
 void UsualStep::refresh() {
   if (samples_.size() < kLeastStepSamples) return;
   ++version_;
-  cycle_.clear();
-  for (std::size_t period = 2;
-       period <= kLongestCycle && samples_.size() >= kLeastSamplesOfCycle && cycle_.empty();
-       ++period)
-    cycle_ = kinds_in_cycle(period);
-  if (cycle_.empty()) cycle_ = {0};
-  for (std::size_t kind = 0; kind <= std::ranges::max(cycle_); ++kind)
+  cycle_ = find_cycle();
+  for (std::size_t kind = 0; kind <= std::ranges::max(cycle_, {}, &Turn::kind).kind; ++kind)
     kinds_.at(kind) = usual_of(samples_of(kind, kSamples));
   turn_to(step_);
 }

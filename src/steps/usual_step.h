@@ -114,13 +114,22 @@ class UsualStep {
     std::map<std::uint64_t, Part> causes;
   };
 
+  // A place in the cycle.
+  struct Turn {
+    std::size_t kind = 0;    // That its steps are held against.
+    bool is_longer = false;  // So they are no samples of it.
+  };
+  using Cycle = std::vector<Turn>;
+
   [[nodiscard]] const Kind& own() const { return kinds_[own_kind_]; }
-  [[nodiscard]] std::size_t kind_of(std::uint64_t step) const {
-    return cycle_[step % cycle_.size()];
-  }
+  [[nodiscard]] Turn turn_of(std::uint64_t step) const { return cycle_[step % cycle_.size()]; }
   // The latest first.
   [[nodiscard]] Samples samples_of(std::size_t kind, std::size_t most) const;
-  [[nodiscard]] std::vector<std::size_t> kinds_in_cycle(std::size_t period) const;
+  [[nodiscard]] std::vector<Nanos> medians_by_turn(std::size_t period,
+                                                   Nanos Sample::*time_ns) const;
+  [[nodiscard]] Cycle two_kinds(std::size_t period) const;
+  [[nodiscard]] Cycle several_kinds(std::size_t period) const;
+  [[nodiscard]] Cycle find_cycle() const;
   static std::map<std::uint64_t, Part> medians(const Samples& samples, Parts Sample::*parts);
   static Kind usual_of(const Samples& samples);
   void refresh();
@@ -131,8 +140,8 @@ class UsualStep {
   std::uint64_t to_skip_ = 0;
   bool rough_ = false;
   std::uint64_t version_ = 0;
-  std::array<Kind, 2> kinds_;
-  std::vector<std::size_t> cycle_{0};  // The kinds that steps have in turn.
+  std::array<Kind, kLongestCycle> kinds_;
+  Cycle cycle_ = Cycle(1);
   std::uint64_t step_ = 0;
   std::size_t own_kind_ = 0;
 };

@@ -141,6 +141,33 @@ TEST_P(StepShapes, StepsThatAlternateAreEachHeldAgainstTheirOwnKind) {
   }
 }
 
+TEST_P(StepShapes, PartsWithTwoPeriodsHideNoDelay) {
+  const std::uint32_t late = pick(scenario.ranks);
+  const Nanos radiation_ns = (8 + pick(2) * 40 + pick(8)) * kMilli;
+  const auto physics = part("physics", 4 * kMilli, Verb::sendrecv);
+  const auto ice = part("ice", 15 * kMilli, Verb::sendrecv);
+  const auto radiation = part("radiation", radiation_ns, Verb::sendrecv);
+  const auto check = part("check", 3 * kMilli, Verb::allreduce);
+  const auto is_late = [](std::uint32_t n) { return n > 40 && n % 11 == 0; };
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (GetParam() % 2 == 0) mark(n);
+    if (is_late(n)) delay(late, 6 * kMilli);
+    run({physics});
+    if (n % 2 == 0) run({ice});
+    if (n % 3 == 0) run({radiation});
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 41; n < kSteps; ++n) {
+    expect_charged(step(n), "physics", is_late(n) ? 6 * kMilli : 0, late);
+    if (radiation_ns < 20 * kMilli) {
+      EXPECT_EQ(is_slow(step(n)), is_late(n)) << told(step(n));
+    } else if (n % 6 == 0) {
+      expect_charged(step(n), "radiation", radiation_ns);
+    }
+  }
+}
+
 TEST_P(StepShapes, ARankThatIsLateInEverySecondStepMakesNoKindOfStep) {
   const auto check = part("check", 5 * kMilli, Verb::allreduce);
   for (std::uint32_t n = 1; n <= kSteps; ++n) {
@@ -227,6 +254,155 @@ TEST_P(StepShapes, FurtherTurnsOfAllAreNotThoseOfARankThatIsAlwaysLast) {
   }
   record_to_a_last_sum();
   expect_charged(step(100), "cycle", 3 * kMilli);
+}
+
+TEST_P(StepShapes, FurtherTurnsOfAllAreNotThoseOfARankThatIsLateBesides) {
+  const std::uint32_t late = pick(scenario.ranks);
+  const Nanos larger_tile_ns = GetParam() % 2 * 20 * kMicro;
+  const auto cycle = part("cycle", 200 * kMicro, Verb::sendrecv);
+  const auto check = part("check", 2 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    for (std::uint32_t turn = 0; turn < (n % 30 == 0 ? 50U : 20U); ++turn) {
+      scenario.uneven_ns[{next_call(), late}] = larger_tile_ns;
+      run({cycle});
+    }
+    if (n % 30 == 0) delay(late, 6 * kMilli);
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (const std::uint32_t n : {60, 90}) {
+    expect_charged(step(n), "cycle", 6 * kMilli);
+    expect_charged(step(n), "check", 6 * kMilli, late);
+  }
+}
+
+TEST_P(StepShapes, LargerPiecesOfAnOutputAreARanksOwnOnlyIfItsPeersWereAsEver) {
+  scenario.ranks_per_host = std::max(scenario.ranks_per_host, 2U);
+  const std::uint32_t pieces = 500 + pick(500);
+  const Nanos more_ns = (20 + pick(40)) * kMicro;
+  const auto physics = part("physics", 3 * kMilli, Verb::sendrecv);
+  const auto pack = part("pack", 5 * kMicro, Verb::post);
+  const auto check = part("check", 10 * kMicro, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    run({physics});
+    for (std::uint32_t piece = 0; n % 10 == 0 && piece < pieces; ++piece) {
+      if (n % 40 == 0) more_work(more_ns);
+      run({pack});
+    }
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (const std::uint32_t n : {40, 80}) {
+    for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank)
+      EXPECT_LT(charged_ns(step(n), "pack", rank), pieces * more_ns / 10) << told(step(n));
+  }
+}
+
+TEST_P(StepShapes, AnExchangeWithFewerSidesTakesNoShareOfARanksDelay) {
+  const std::uint32_t late = pick(scenario.ranks);
+  const std::uint32_t fields = 5 + pick(4);
+  const std::uint32_t odd_field = pick(fields - 1);
+  const std::uint32_t sides = 4 + 2 * pick(3);
+  const auto side = part("side", 3 * kMicro, Verb::sendrecv);
+  const auto check = part("check", kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    for (std::uint32_t field = 0; field < fields; ++field) {
+      more_work(2 * kMilli);
+      run({side}, field == odd_field ? sides / 2 : sides);
+    }
+    if (n % 30 == 0) delay(late, 3 * kMilli);
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (const std::uint32_t n : {30, 60, 90}) {
+    expect_charged(step(n), "check", 3 * kMilli, late);
+    expect_charged(step(n), "side", 0);
+  }
+}
+
+TEST_P(StepShapes, OutputBeforeTheNextMarkIsTheCauseHoweverOftenItComes) {
+  const std::uint32_t period = 3 + GetParam() % 5;
+  const auto physics = part("physics", kMilli, Verb::sendrecv);
+  const auto check = part("check", 4 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    const bool follows_output = n % period == 1 && n > 1;
+    if (follows_output) more_work(10 * kMilli);
+    scenario.marks.emplace(next_call(), Mark{n, follows_output});
+    run({physics, check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 10 * period; n < kSteps; n += period) {
+    expect_charged(step(n), "physics", 10 * kMilli);
+    expect_charged(step(n), "check", 0);
+  }
+}
+
+TEST_P(StepShapes, ARestartFileOfAllIsNotPutOnTheRankThatWritesBeforeIt) {
+  scenario.ranks = std::max(scenario.ranks, 4U);
+  const std::uint32_t writer = pick(scenario.ranks);
+  const auto gather = part("gather", 10 * kMicro, Verb::sendrecv);
+  scenario.step[gather].apart = writer;
+  const auto physics = part("physics", 3 * kMilli, Verb::sendrecv);
+  const auto check = part("check", 3 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (n % 10 == 0) {
+      run({gather});
+      scenario.uneven_ns[{next_call(), writer}] = 20 * kMilli;
+    }
+    if (n % 30 == 0 && n > 30) more_work(100 * kMilli);
+    run({physics, check});
+  }
+  record_to_a_last_sum();
+  for (const std::uint32_t n : {60, 90}) {
+    expect_charged(step(n), "physics", 20 * kMilli, writer);
+    expect_charged(step(n), "physics", 100 * kMilli);
+  }
+}
+
+// Each rank leads the slow one by as much as the halos between them overlap their work.
+TEST_P(StepShapes, RanksThatRunAheadOfTheMarksAreLateWithTheOthers) {
+  scenario.ranks = 8;
+  const std::uint32_t slow = pick(scenario.ranks);
+  const auto outer = part("outer", 300 * kMicro, Verb::post);
+  const auto inner = part("inner", 4 * kMilli, Verb::waitall);
+  for (std::uint32_t n = 1; n <= 2 * kSteps; ++n) {
+    mark(n);
+    for (int half = 0; half < 2; ++half) {
+      run({outer});
+      scenario.uneven_ns[{next_call(), slow}] = 300 * kMicro;
+      if (half == 0 && n % 20 == 0) more_work(2'200 * kMicro);
+      if (half == 0 && n % 20 == 10) delay(slow, 2'200 * kMicro);
+      run({inner});
+    }
+  }
+  record();
+  for (std::uint32_t n = 100; n < 2 * kSteps; n += 20) {
+    expect_charged(step(n), "inner", 2'200 * kMicro);
+    expect_charged(step(n + 10), "inner", 2'200 * kMicro, slow);
+  }
+}
+
+TEST_P(StepShapes, ADelayOfOneRowIsNotThatOfAllHoweverFewSumsTheSetUpHas) {
+  scenario.ranks = 4;
+  scenario.ranks_per_host = 1U << pick(3);
+  scenario.splits = {{.parts = 2}};
+  scenario.prologue = std::vector(GetParam() % 3 * 5, scenario.prologue[0]);
+  scenario.prologue.push_back({Verb::split, kMicro, 1});
+  const auto physics = part("physics", 4 * kMilli, Verb::sendrecv);
+  const auto row = part("row", 2 * kMilli, Verb::allreduce, 1);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    mark(n);
+    for (const std::uint32_t rank : {2, 3}) {
+      if (n % 30 == 0) delay(rank, 20 * kMilli);
+    }
+    run({physics, row});
+  }
+  record();
+  for (const std::uint32_t n : {30, 60, 90}) {
+    EXPECT_NEAR(charged_ns(step(n), "physics", 2) + charged_ns(step(n), "physics", 3), 20 * kMilli,
+                2 * kMilli)
+        << told(step(n));
+  }
 }
 
 TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {

@@ -75,5 +75,70 @@ TEST(StepJudge, FurtherIterationsAreChargedWithoutPausesThatEveryIterationHas) {
   EXPECT_EQ(charged_ns[CauseKind::op], 4 * kMilli);
 }
 
+// A generation in which the last rank has some floats of 0.2 ms, and then 6 ms of other work.
+class FurtherTurns : public testing::Test {
+ protected:
+  static Record with_floats(std::uint32_t last, int floats, Nanos margin_ns) {
+    Record record{.ready_last = NodeId{last}, .margin_ns = margin_ns, .chains = {{}}};
+    std::vector<Link>& links = record.chains[0].links;
+    links = {{record.ready_last, Label("mixing"), OpId{}, 6 * kMilli}};
+    links.insert(links.end(), floats, {record.ready_last, Label("float"), OpId{}, 200 * kMicro});
+    links.push_back({record.ready_last, Label("physics"), OpId{}, 3 * kMilli});
+    for (const Link& link : links) record.duration_ns += link.duration_ns;
+    return record;
+  }
+  // Rank 2 loses 5 ms in that link.
+  static Record delayed(Record record, std::size_t index) {
+    Link& link = record.chains[0].links.at(index);
+    record.cause = {.node = link.node,
+                    .peer = link.node,
+                    .op = link.op,
+                    .duration_ns = link.duration_ns + 5 * kMilli,
+                    .typical_ns = link.duration_ns,
+                    .link = static_cast<std::uint32_t>(index)};
+    link.duration_ns += 5 * kMilli;
+    record.duration_ns += 5 * kMilli;
+    return record;
+  }
+  static std::pair<CauseKind, CauseScope> floats_cause(const Record& ordinary, const Record& slow) {
+    const auto leg_of = [](const Record& record) {
+      StepLeg leg{.runs = 1, .duration_ns = record.duration_ns};
+      leg.longest = std::make_shared<const Record>(record);
+      leg.longest_ns = record.duration_ns;
+      if (record.cause) leg.causes = {{*record.cause}};
+      return std::pair(StepPhase{.runs = 1, .duration_ns = record.duration_ns}, leg);
+    };
+    UsualStep usual;
+    const auto [usual_phase, usual_leg] = leg_of(ordinary);
+    for (int step = 0; step < 9; ++step)
+      usual.learn({&usual_phase, 1}, ordinary.duration_ns, {&usual_leg, 1});
+    const auto [phase, leg] = leg_of(slow);
+    const StepJudge::Facts step{usual, {&phase, 1}, {&leg, 1}, slow.duration_ns, slow.ready_last};
+    for (const CauseSum& sum : StepJudge::judge(step).causes) {
+      if (sum.cause.op.name() == "float") return {sum.cause.kind, sum.cause.scope};
+    }
+    throw std::runtime_error("the floats are no cause");
+  }
+
+  static constexpr std::pair kOfAll{CauseKind::op, CauseScope::all};
+  static constexpr std::pair kOwn{CauseKind::op, CauseScope::node};
+};
+
+TEST_F(FurtherTurns, AreARanksOwnByWhatItsOwnLeadHasGrown) {
+  const Record slow = with_floats(2, 35, 5 * kMilli);
+  EXPECT_EQ(floats_cause(with_floats(1, 10, 4 * kMilli), slow), kOwn);
+  EXPECT_EQ(floats_cause(with_floats(2, 10, 0), slow), kOwn);
+  EXPECT_EQ(floats_cause(with_floats(2, 10, 4 * kMilli), slow), kOfAll);
+}
+
+TEST_F(FurtherTurns, AreNotARanksOwnByALeadThatItsDelayExplains) {
+  const Record ordinary = with_floats(1, 10, 0);
+  EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 5 * kMilli), 0)), kOfAll);
+  EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 10 * kMilli), 0)), kOwn);
+  // The others may have waited for that one in a halo before the loop.
+  EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 5 * kMilli), 36)).first,
+            CauseKind::unknown);
+}
+
 }  // namespace
 }  // namespace lastin

@@ -24,18 +24,44 @@ std::uint64_t run_number(const LaneHistory& lane, RunTime since, RunTime began, 
   return lane.each_work(since, began, kMostReadInAll, is_op, count) ? number : 0;
 }
 
+// The rank's last one until then, or that of a `step` shortly before it.
+std::optional<timeline::StepMark> mark_until(Rank& rank, std::uint64_t ticks,
+                                             std::optional<std::uint64_t> step = {}) {
+  constexpr std::uint64_t kMostStepsAhead = 64;
+  const auto& ring = rank.reader().segment().step_marks;
+  const std::uint64_t head = ring.head();
+  const std::uint64_t oldest = head - std::min(head, ring.kSize / 2);
+  std::uint64_t position = oldest;
+  for (std::uint64_t stride = ring.kSize / 2; stride > 0; stride /= 2) {
+    if (position + stride <= head && ring.at(position + stride - 1).ticks <= ticks)
+      position += stride;
+  }
+  for (std::uint64_t left = std::min(position - oldest, kMostStepsAhead); left > 0; --left) {
+    const timeline::StepMark mark = ring.at(--position);
+    if (mark.step == step.value_or(mark.step) && !ring.lapped(position)) return mark;
+  }
+  return std::nullopt;
+}
+
 // Finds what one rank lost in the work that another was late in, from `from` to `to`.
 class LikeWork {
  public:
   LikeWork(const Peers::Question& question, Ranks& host, const RunClock& clock, Rank& rank,
            RunTime from, RunTime to)
-      : question_(question), host_(host), clock_(clock), rank_(rank), from_(from), to_(to) {}
+      : question_(question), host_(host), clock_(clock), rank_(rank), from_(from), to_(to) {
+    if (question.number_in_step == 0) return;
+    if (const auto mark = mark_until(rank, clock.ticks_at(question.until), question.step)) {
+      counted_from_ = clock.at(mark->ticks);
+      number_ = question.number_in_step;
+    }
+  }
 
   void look_at(const LaneHistory& lane);
   // False if it has no vote.
   bool vote(Peers& peers) const;
-  // From now on, ops are alike if they usually take as long.
-  void go_by_length() { by_length_ = true; }
+  // From now on, ops are alike if they usually take as long. With no typical time, they are if they
+  // end at the same call.
+  void go_by_other_ops() { by_other_ops_ = true; }
 
  private:
   using Run = LaneHistory::Run;
@@ -47,7 +73,7 @@ class LikeWork {
   }
   [[nodiscard]] Nanos typical_ns() const { return question_.typical_ns.value_or(0); }
   [[nodiscard]] std::uint64_t number_of(const LaneHistory& lane, RunTime began) const {
-    return run_number(lane, question_.since, began, like());
+    return run_number(lane, counted_from_, began, like());
   }
   [[nodiscard]] Nanos as_asked_ns(const Run& run) const;
   void take(When when, Nanos length_ns, const LostTime& lost = {});
@@ -62,11 +88,13 @@ class LikeWork {
   Rank& rank_;
   RunTime from_;
   RunTime to_;
+  RunTime counted_from_ = question_.since;
+  std::uint64_t number_ = question_.number;  // Of the like run among those since.
   Nanos longest_ns_ = 0;
   Nanos off_core_ns_ = 0;
   Nanos at_once_ns_ = 0;                            // The longest at about that time.
   std::optional<std::pair<Nanos, Nanos>> kept_ns_;  // The longest kept run, and its sleep.
-  bool by_length_ = false;
+  bool by_other_ops_ = false;
   bool ran_ = false;
   bool unsure_ = false;
 };
@@ -76,7 +104,9 @@ class LikeWork {
 bool LikeWork::is_like(timeline::OpIndex op) const {
   const OpKind& kind = *rank_.op(op).kind;
   if (kind.key == question_.op) return true;
-  if (by_length_) {
+  if (by_other_ops_ && !question_.typical_ns)
+    return kind.region == question_.region && kind.site != 0 && kind.site == question_.site;
+  if (by_other_ops_) {
     const std::optional<Baseline>& usual = rank_.baseline(op);
     return usual && kind.region == question_.region &&
            4 * std::abs(usual->median_ns - typical_ns()) <= typical_ns();
@@ -122,13 +152,13 @@ void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work
 
 // A rank that is ahead or behind comes to the same place in the program at another time.
 void LikeWork::take_same_number(const LaneHistory& lane) {
-  for (const Stretch& work : lane.kept(question_.since, question_.until)) {
+  for (const Stretch& work : lane.kept(counted_from_, question_.until)) {
     if (work.call || !is_like(work.op) ||
         as_asked_ns({work.from, work.to, work.op}) < std::max(question_.late_ns, longest_ns_ + 1))
       continue;
     const std::uint64_t number = number_of(lane, work.from);
-    if (number == question_.number) take_kept(When::at_another_time, lane, work);
-    if (number == 0 || number >= question_.number) return;
+    if (number == number_) take_kept(When::at_another_time, lane, work);
+    if (number == 0 || number >= number_) return;
   }
 }
 
@@ -137,7 +167,7 @@ void LikeWork::take_unended(const LaneHistory& lane) {
   if (lane.wrote_since(to_) || !rank_.has_run(question_.op) || !question_.typical_ns) return;
   const std::optional<Run> work = lane.unended_work();
   if (!work || rank_.op(work->op).kind->site != question_.origin ||
-      work->from < from_ - (to_ - from_) || number_of(lane, work->from) != question_.number) {
+      work->from < from_ - (to_ - from_) || number_of(lane, work->from) != number_) {
     return;
   }
   const Nanos so_far_ns = work->to - work->from;
@@ -178,7 +208,7 @@ void LikeWork::look_at(const LaneHistory& lane) {
         [&](const Run& run) { return take(When::at_once, as_asked_ns(run)), true; });
     unsure_ = unsure_ || (lacks_marks && !whole && rank_.has_run(question_.op));
   }
-  if (question_.number > 0) {
+  if (number_ > 0) {
     take_same_number(lane);
     take_unended(lane);
   }
@@ -196,12 +226,12 @@ bool LikeWork::vote(Peers& peers) const {
     if (late) return PeerVote::lost(longest_ns_ - typical_ns() - off_core_ns);
     return unsure_ ? PeerVote::no_evidence() : PeerVote::on_time();
   };
-  Peers::Votes& votes = by_length_                                ? peers.of_other_ops
+  Peers::Votes& votes = by_other_ops_                             ? peers.of_other_ops
                         : late && at_once_ns_ < question_.late_ns ? peers.at_other_times
                                                                   : peers.at_once;
   votes.whole.add(less(0));
   votes.with_core.add(less(off_core_ns_));
-  if (kept_ns_ && !by_length_) peers.sleeps.add(PeerVote::lost(kept_ns_->second));
+  if (kept_ns_ && !by_other_ops_) peers.sleeps.add(PeerVote::lost(kept_ns_->second));
   return true;
 }
 
@@ -212,12 +242,21 @@ void Peers::Question::count_runs(const LaneHistory& lane, const Stretch& run) {
       run_number(lane, since, run.from, [&](timeline::OpIndex index) { return index == run.op; });
 }
 
+void Peers::Question::count_runs_in_step(Rank& rank, const LaneHistory& lane, const Stretch& run,
+                                         const RunClock& clock) {
+  const std::optional<timeline::StepMark> mark = mark_until(rank, clock.ticks_at(run.from));
+  if (!mark) return;
+  step = mark->step;
+  number_in_step = run_number(lane, clock.at(mark->ticks), run.from,
+                              [&](timeline::OpIndex index) { return index == run.op; });
+}
+
 void Peers::Question::encode(ByteWriter& out) const {
   for (const std::uint64_t identity : {op, origin, site, region}) out.fixed(identity);
   out.zigzag(typical_ns.value_or(-1));
   out.zigzag(late_ns);
   for (const RunTime time : {since, until}) agent::encode(time, out);
-  out.varint(number);
+  for (const std::uint64_t count : {number, step, number_in_step}) out.varint(count);
 }
 
 Peers::Question Peers::Question::decode(ByteReader& in) {
@@ -226,8 +265,9 @@ Peers::Question Peers::Question::decode(ByteReader& in) {
     const Nanos time_ns = in.span_ns();
     return time_ns >= 0 ? std::optional(time_ns) : std::nullopt;
   };
-  return {identity(),   identity(),          identity(),          identity(), known_ns(),
-          in.span_ns(), decode_run_time(in), decode_run_time(in), in.varint()};
+  return {identity(),  identity(),   identity(),          identity(),
+          known_ns(),  in.span_ns(), decode_run_time(in), decode_run_time(in),
+          in.varint(), in.varint(),  in.varint()};
 }
 
 void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
@@ -242,9 +282,9 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
     }
     longest_wait_ns = std::max(longest_wait_ns, in_calls_ns);
   }
-  if (!work.vote(*this) && question.typical_ns && !rank.has_run(question.op) &&
-      !rank.lanes().empty()) {
-    work.go_by_length();
+  if (!work.vote(*this) && (question.typical_ns || question.number > 0) &&
+      !rank.has_run(question.op) && !rank.lanes().empty()) {
+    work.go_by_other_ops();
     work.look_at(rank.lanes()[rank.main_lane()]);
     work.vote(*this);
   }

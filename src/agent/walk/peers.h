@@ -18,12 +18,17 @@ struct Peers {
     RunTime since;      // The generation.
     RunTime until;
     std::uint64_t number = 0;  // Of the run among the op's in that generation, from 1, if known.
+    // Between two marks a rank may be ahead by any amount, so each counts from its own.
+    std::uint64_t step = 0;
+    std::uint64_t number_in_step = 0;  // As `number`.
 
     static Question about(const OpKind& op, Nanos late_ns, RunTime since, RunTime until) {
       return {op.key, op.origin, op.site, op.region, std::nullopt, late_ns, since, until};
     }
     // Sets `number`.
     void count_runs(const LaneHistory& lane, const Stretch& run);
+    void count_runs_in_step(Rank& rank, const LaneHistory& lane, const Stretch& run,
+                            const RunClock& clock);
 
     void encode(ByteWriter& out) const;
     static Question decode(ByteReader& in);
@@ -44,7 +49,8 @@ struct Peers {
   // each has its own cost, so they count only if nearly all peers were late.
   Votes at_other_times;
   // Of ranks with no op that shares a call with it, by one that usually takes as long. They count
-  // only if nobody else votes, as for a rank at an edge that has its own calls at both ends.
+  // only if nobody else votes, as for a rank at an edge that has its own calls at both ends. For an
+  // op with no typical time, they are what others lost before the same call.
   Votes of_other_ops;
   PeerVotes sleeps;  // In those runs, as far as they were long enough to be kept.
 

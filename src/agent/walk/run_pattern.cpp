@@ -8,11 +8,37 @@ namespace {
 
 constexpr std::uint64_t kMostEntriesForAPattern = 4'096;
 constexpr std::size_t kRunsOfAPattern = 4;
+constexpr std::uint64_t kGenerationsOfAPattern = 3;
 // A loop's first long run has the others after it.
 constexpr Nanos kMeansLookedAhead = 64;
 
 auto is_op_of(const Stretch& run) {
   return [op = run.op](timeline::OpIndex other) { return other == op; };
+}
+
+// Whether long runs have followed each other so soon in the last few generations too, as they do if
+// one of a step's exchanges has fewer sides. So they may have, if that cannot be told.
+bool is_usual_period(const LaneHistory& lane, const Stretch& run, Nanos least_long_ns,
+                     std::pair<RunTime, RunTime> generation, Nanos period) {
+  std::uint64_t runs_in_generation = 0;
+  std::uint64_t runs_before = 0;
+  std::uint64_t seen = 0;
+  std::optional<Nanos> since_long;
+  const auto has_read_enough = [&] {
+    return runs_before > kGenerationsOfAPattern * runs_in_generation;
+  };
+  const auto take = [&](const LaneHistory::Run& one) {
+    ++(one.to > generation.first ? runs_in_generation : runs_before);
+    if (since_long) ++*since_long;
+    if (one.to - one.from > least_long_ns && std::exchange(since_long, 0) == period &&
+        runs_before > 0) {
+      ++seen;
+    }
+    return !has_read_enough();
+  };
+  lane.each_work({}, generation.second, kGenerationsOfAPattern * kMostEntriesForAPattern,
+                 is_op_of(run), take);
+  return 2 * seen > kGenerationsOfAPattern || !has_read_enough();
 }
 
 }  // namespace
@@ -53,8 +79,10 @@ Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baselin
     return 0;
   }
   if (2 * slow_ns >= excess_ns && back.size() == 2 && back[0] < period &&
-      back[0] + back[1] != period)
+      back[0] + back[1] != period &&
+      !is_usual_period(lane, run, least_long_ns, generation, back[0])) {
     return 0;
+  }
   const Nanos most_ns = long_ns[long_ns.size() - 2];
   return excess_ns <= most_ns + most_ns / 4 ? excess_ns : median_ns;
 }

@@ -68,6 +68,31 @@ Nanos done_sooner_ns(const Peers& peers, const Walk& walk, Nanos run_ns) {
                            std::max(idle_ns, walk.waited_for_ns));
 }
 
+// What a few of this host's ranks did during a rank's run.
+Peers few_peers(Ranks& host, const RunClock& clock, NodeId rank, const Stretch& work,
+                Nanos late_ns) {
+  constexpr std::size_t kLookedAt = 4;
+  const Peers::Question question =
+      Peers::Question::about(*host.find(rank).op(work.op).kind, late_ns, work.from, work.to);
+  std::deque<Rank>& ranks = host.all();
+  const std::size_t count = std::min(ranks.size(), kLookedAt);
+  Peers peers;
+  for (std::size_t i = 0; i < count; ++i) {
+    Rank& peer = ranks[i * ranks.size() / count];
+    if (peer.id() != rank) peers.add(question, host, clock, peer, work.from, work.to);
+  }
+  return peers;
+}
+
+// Runs that are each too short for a cause may add up to their step's. A few of them tell it
+// whether other ranks did alike. The stride is a prime, so as not to fall in step with a loop.
+bool stands_for_tiny_runs(const Walk& walk, const Link& run) {
+  constexpr std::uint32_t kStride = 31;
+  return walk.stretches % kStride == 0 && !walk.ordinary && !walk.path.folded() && !run.unusual &&
+         run.typical_ns && run.duration_ns >= 2 * *run.typical_ns &&
+         run.duration_ns < kFirstExcessNs;
+}
+
 std::uint64_t runs_of(Rank& rank, timeline::OpIndex op) {
   return rank.reader().segment().ops[op].runs.load(std::memory_order_acquire);
 }
@@ -198,6 +223,8 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
                    .peers = Peers::Question::about(*wait.op, late_ns, walk.since, walk.triggered)};
   wait.question.peers.typical_ns = wait.work.typical_ns;
   if (!is_short) wait.question.peers.count_runs(rank.lanes()[walk.lane], work);
+  if (!is_short && walk.origin.at_mark)
+    wait.question.peers.count_runs_in_step(rank, rank.lanes()[walk.lane], work, clock_);
   // If the ranks of this host did otherwise, the others are asked only about a long delay that not
   // all of them are known to have waited for.
   const Peers near = surveys_.answer(wait.question).peers;
@@ -222,20 +249,11 @@ void Walker::leave_unjudged(Wait& wait) {
   wait.walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
 }
 
-// Every long run on a path gets this, so only a few of this host's ranks are looked at.
+// Every long run on a path gets this.
 Nanos Walker::peers_lead_ns(const Walk& walk, const Stretch& work) {
-  constexpr std::size_t kLookedAt = 4;
   const Nanos duration_ns = work.to - work.from;
-  const Peers::Question question = Peers::Question::about(*ranks_.find(walk.rank).op(work.op).kind,
-                                                          duration_ns / 2, work.from, work.to);
-  std::deque<Rank>& ranks = ranks_.all();
-  const std::size_t count = std::min(ranks.size(), kLookedAt);
-  Peers peers;
-  for (std::size_t i = 0; i < count; ++i) {
-    Rank& peer = ranks[i * ranks.size() / count];
-    if (peer.id() != walk.rank) peers.add(question, ranks_, clock_, peer, work.from, work.to);
-  }
-  return done_sooner_ns(peers, walk, duration_ns);
+  return done_sooner_ns(few_peers(ranks_, clock_, walk.rank, work, duration_ns / 2), walk,
+                        duration_ns);
 }
 
 // A step may be slow for having this op at all, whatever its generation is charged.
@@ -246,6 +264,14 @@ void Walker::list_work(Walk& walk, Link&& link, const Stretch& work) {
         *activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
     activity.peers_ns = link.duration_ns - lead_ns;
     link.activity = std::make_shared<const Activity>(std::move(activity));
+  } else if (stands_for_tiny_runs(walk, link)) {
+    const Nanos late_ns = *link.typical_ns + (link.duration_ns - *link.typical_ns) / 4;
+    if (const Peers peers = few_peers(ranks_, clock_, walk.rank, work, late_ns);
+        peers.voters() > 0) {
+      const bool on_time = peers.excess().median_ns == 0 && were_spared(peers);
+      link.activity = std::make_shared<const Activity>(
+          Activity{.peers_ns = on_time ? *link.typical_ns : link.duration_ns});
+    }
   }
   walk.add_work(std::move(link), work.to);
 }
@@ -294,6 +320,9 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   Rank& rank = ranks_.find(walk.rank);
   const std::optional<Baseline>& baseline = rank.baseline(wait.call.op);
   Nanos ordinary_excess_ns = kFirstExcessNs / 2;
+  // Where no peer runs the op, what they lost before the same call.
+  const Nanos alike_ns =
+      baseline || peers.voters() > 0 ? 0 : std::min(peers.excess().common_ns(), link.duration_ns);
   if (baseline) {
     link.typical_ns = baseline->median_ns;
     ordinary_excess_ns = baseline->limit_ns() - baseline->median_ns;
@@ -304,15 +333,17 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
       // One that seldom runs makes its generation slow, even if it is as long as ever.
       const Nanos slow_ns = walk.ordinary || walk.origin.early ? 0 : walk.origin.slow_ns;
       const std::optional<Nanos> beyond_ns = beyond_own_runs_ns(ranks_, walk, wait.call, clock_);
-      if (beyond_ns) sooner_ns = std::max(*beyond_ns, std::min(sooner_ns, slow_ns));
+      if (beyond_ns) sooner_ns = std::max(*beyond_ns - alike_ns, std::min(sooner_ns, slow_ns));
     }
-    const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
+    const bool stands_out =
+        sooner_ns >= std::max(kFirstExcessNs, (link.duration_ns - alike_ns) / 10);
     // The rank's own clocks show this, however far off the hosts' are.
     const Nanos stalled_ns =
         std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));
-    if (!stands_out && stalled_ns < kFirstExcessNs / 2)
+    if (!stands_out && stalled_ns < kFirstExcessNs / 2 && alike_ns == 0)
       return list_work(walk, Link(link), wait.call);
-    link.typical_ns = link.duration_ns - std::max(stands_out ? sooner_ns : 0, stalled_ns);
+    link.typical_ns =
+        link.duration_ns - alike_ns - std::max(stands_out ? sooner_ns : 0, stalled_ns);
   }
 
   // What lies before the previous trigger did not lengthen this generation.
@@ -321,7 +352,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
   // Another rank's thread that only idles between its calls takes as long.
   const bool compared =
-      baseline &&
+      (baseline || alike_ns > 0) &&
       (walk.lane == 0 || !was_waited_for(walk, excess_ns - lost.ours_ns - lost.runnable_ns));
   const Blamed parts = split_excess({.excess_ns = excess_ns,
                                      .profiler_ns = lost.ours_ns,
