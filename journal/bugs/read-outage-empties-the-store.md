@@ -8,8 +8,11 @@ The whole files lay there as `damaged.db`, which the manual says to remove once 
 **Cause.** `check_structure` and `copy_whole_rows` in `src/store/collector/sqlite_disk.cpp` take `EIO` for damage after one immediate retry. Each collector commits a draft without those rows, and clears its loss mark once it has heard from the others, which lack them too.
 [repair-replaces-unreadable-files](repair-replaces-unreadable-files.md) was fixed only for jobs' files.
 
-**Fix.** A connection that reads asks SQLite for the errno of its file and its log, and any failed call makes a fault no damage. So a repair ends there, and is tried again later. The second try at opening is gone.
+**Fix.** A repair that has passed over a failed read is committed only if the file had a few bad pages before it, and the same ones afterwards. Otherwise it is tried again later.
 
-**Cost.** A bad sector is no longer repaired unasked. That collector stays away until its file is moved, as for a job's files.
+**Tried.** A first fix refused every read error. A model that tested it gave two collectors one bad sector each, and neither ever answered again, though every row was on two disks.
+Taking the rows back from `damaged.db` once it can be read was not built: it could bring back deleted runs, and runs would be missing meanwhile.
 
-**Test.** `RepairTest.ASpellOfFailedReadsLosesNoRow`, which puts spells of three lengths at every read.
+**Left.** An outage that keeps just a few pages from all three collectors, with the same rows on them, still counts as damage of every copy.
+
+**Tests.** `RepairTest.ASpellOfFailedReadsLosesNoRow`, which puts spells of three lengths at every read, and `RepairTest.ABadSectorIsMendedButNoOutageIsTakenForOne`.

@@ -43,12 +43,12 @@ long pass_on(long number, Arguments... arguments) {
 }  // namespace
 
 int (*faulty_disk_hook)() = wait_for_turn;
-int (*faulty_read_hook)(int) = nullptr;
+int (*faulty_read_hook)(int, off_t) = nullptr;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name,bugprone-narrowing-conversions)
 extern "C" {
 ssize_t pread(int file, void* data, size_t size, off_t at) {
-  if (const int error = faulty_read_hook != nullptr ? faulty_read_hook(file) : 0)
+  if (const int error = faulty_read_hook != nullptr ? faulty_read_hook(file, at) : 0)
     return errno = error, -1;
   return pass_on(SYS_pread64, file, data, size, at);
 }

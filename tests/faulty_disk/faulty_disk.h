@@ -5,7 +5,9 @@
 // this disk is harsher than a real one of that speed. Linked, it lets a test set the hook.
 #pragma once
 
+#include <sys/types.h>
+
 // Called before each call. It gives the errno to fail with, or 0 to go ahead.
 extern int (*faulty_disk_hook)();
 // The same, before that and for reads alone, if it is set.
-extern int (*faulty_read_hook)(int file);
+extern int (*faulty_read_hook)(int file, off_t at);

@@ -149,6 +149,29 @@ TEST_F(RepairTest, AnErrorAtAnyPointLosesNoRow) {
 
 int failures_left = 0;
 
+bool is_data(int file) {
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(file)).stem() == "store";
+}
+
+TEST_F(RepairTest, ABadSectorIsMendedButNoOutageIsTakenForOne) {
+  static off_t bad_from = 0;
+  static off_t bad_to = 0;
+  SqliteDisk(dir_, Access::write).commit();
+  bad_from = static_cast<off_t>(bytes_in(dir_ / "store.db").find("berrya row") / 4096 * 4096);
+  faulty_read_hook = [](int file, off_t at) {
+    return is_data(file) && bad_from <= at && at < bad_to ? EIO : 0;
+  };
+  bad_to = 1 << 30;
+  EXPECT_THROW(repair_disk(dir_), DiskFailure);
+  EXPECT_FALSE(fs::exists(dir_ / "damaged.db"));
+  bad_to = bad_from + 4096;
+  EXPECT_NO_THROW(repair_disk(dir_));
+  faulty_read_hook = nullptr;
+  EXPECT_EQ(readable("damaged.db"), kRows);
+  EXPECT_LT(readable(), kRows);
+  EXPECT_GE(readable(), kRows - 3);
+}
+
 // Writes and syncs go on meanwhile, so that a draft can be made.
 TEST_F(RepairTest, ASpellOfFailedReadsLosesNoRow) {
   damage();
@@ -159,10 +182,8 @@ TEST_F(RepairTest, ASpellOfFailedReadsLosesNoRow) {
       restore_damage();
       calls_left = point;
       failures_left = length;
-      faulty_read_hook = [](int file) {
-        const bool is_data =
-            fs::read_symlink("/proc/self/fd/" + std::to_string(file)).stem() == "store";
-        return is_data && calls_left-- <= 0 && failures_left-- > 0 ? EIO : 0;
+      faulty_read_hook = [](int file, off_t /*at*/) {
+        return is_data(file) && calls_left-- <= 0 && failures_left-- > 0 ? EIO : 0;
       };
       try {
         repair_disk(dir_);

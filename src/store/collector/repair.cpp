@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "os/small_file.h"
 #include "store/collector/archive.h"
 #include "store/collector/sqlite_disk.h"
@@ -34,8 +37,26 @@ void remove_database(const fs::path& path) {
 template <class... File>
 std::unique_ptr<SqliteDisk> open_damaged(const fs::path& dir, File... file) try {
   return std::make_unique<SqliteDisk>(dir, file..., SqliteDisk::Access::read);
+} catch (const DiskUnread&) {
+  throw;
 } catch (const DiskCorrupt&) {
   return nullptr;
+}
+
+// The pages that give read errors, if they are few enough to be bad sectors. An outage would take
+// the same rows from every disk that has it.
+std::vector<std::uint64_t> find_bad_sectors(const fs::path& path) {
+  constexpr std::uint64_t kPageBytes = 4'096;
+  constexpr std::uint64_t kMostPages = 64;
+  const Fd file(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open"));
+  const std::uint64_t pages = fs::file_size(path) / kPageBytes;
+  std::vector<std::uint64_t> bad;
+  for (std::uint64_t page = 0; page < pages; ++page) {
+    if (!read_at(file, page * kPageBytes, kPageBytes)) bad.push_back(page);
+    if (bad.size() > std::clamp<std::uint64_t>(pages / 8, 1, kMostPages))
+      throw DiskFailure(fmt::format("much of {} gives read errors", path.string()));
+  }
+  return bad;
 }
 
 // The first page holds only the header and the schema, which are the same in every store. So a copy
@@ -54,6 +75,7 @@ void write_reheaded_copy(const fs::path& dir) {
 }
 
 void write_draft(const fs::path& dir) {
+  const std::vector<std::uint64_t> bad_sectors = find_bad_sectors(dir / kDataFile);
   std::unique_ptr<SqliteDisk> damaged = open_damaged(dir);
   if (!damaged) {
     SqliteDisk(dir, kDraftFile, SqliteDisk::Access::write).empty_log();
@@ -63,6 +85,11 @@ void write_draft(const fs::path& dir) {
   SqliteDisk draft(dir, kDraftFile, SqliteDisk::Access::write);
   // Otherwise all rows come from the peers.
   if (damaged) damaged->copy_whole_rows(draft);
+  const bool left_out_unread = damaged && damaged->left_out_unread();
+  damaged.reset();
+  if (left_out_unread && (bad_sectors.empty() || bad_sectors != find_bad_sectors(dir / kDataFile)))
+    throw DiskFailure(
+        fmt::format("{} gives read errors that come and go", (dir / kDataFile).string()));
   Archive(draft).set_loss_mark(true);
   draft.commit();
   draft.empty_log();

@@ -5,7 +5,6 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <thread>
 #include <utility>
 
@@ -181,8 +180,9 @@ void SqliteDisk::check_structure() {
   sqlite3_db_release_memory(db_.get());
   const std::vector<Row> faults = run(prepare("PRAGMA integrity_check(1)"), {});
   if (!faults.empty() && faults[0].key == "ok") return;
-  // A page that could not be read is listed as a fault too.
-  check(faults.empty() || failed_call() != 0 ? SQLITE_IOERR : SQLITE_CORRUPT);
+  // A page that could not be read is listed as a fault too. Only EIO blames the medium.
+  const int error = failed_call();
+  check(faults.empty() || (error != 0 && error != EIO) ? SQLITE_IOERR : SQLITE_CORRUPT);
 }
 
 // The errno of the last call on the file or its log that failed, or 0.
@@ -197,22 +197,14 @@ int SqliteDisk::failed_call() const {
   return error;
 }
 
-// SQLite reports a failed read as damage, and a repair would leave out what it could not read.
-void SqliteDisk::refuse_if_unread() const {
-  if (access_ != Access::read || !db_) return;
-  if (const int error = failed_call(); error != 0) {
-    throw DiskFailure(fmt::format("{}{}: {}", kCannotRead, path_.string(), std::strerror(error)));
-  }
-}
-
 void SqliteDisk::check(int status) const {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
-  refuse_if_unread();
   const char* const cause =
       status == SQLITE_ERROR ? sqlite3_errmsg(db_.get()) : sqlite3_errstr(status);
   const std::string what = fmt::format("{}: {}", path_.string(), cause);
-  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) throw DiskCorrupt(what);
-  throw DiskFailure(what);
+  if (status != SQLITE_CORRUPT && status != SQLITE_NOTADB) throw DiskFailure(what);
+  if (failed_call() != 0) throw DiskUnread(what);
+  throw DiskCorrupt(what);
 }
 
 void SqliteDisk::execute(const char* sql) {
@@ -343,7 +335,7 @@ void SqliteDisk::copy_whole_rows(const char* select, Disk& into) {
     }
     // A damaged length gives the second.
     if (status != SQLITE_CORRUPT && status != SQLITE_TOOBIG) return check(status);
-    refuse_if_unread();
+    left_out_unread_ = left_out_unread_ || failed_call() != 0;
     leap = (failed_ids + kFailedIdsALeap - 1) / kFailedIdsALeap;
     failed_ids += std::max<std::int64_t>(leap, 1);
   }

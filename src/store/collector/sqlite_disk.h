@@ -19,6 +19,12 @@ inline constexpr const char* kDataFile = "store.db";
 
 struct ImageSource;
 
+// SQLite has taken a failed read for damage.
+class DiskUnread : public DiskCorrupt {
+ public:
+  using DiskCorrupt::DiskCorrupt;
+};
+
 // It throws DiskCorrupt only on evidence of damage. Any other error is a plain DiskFailure.
 class SqliteDisk final : public Disk {
  public:
@@ -42,6 +48,8 @@ class SqliteDisk final : public Disk {
   void check_structure();
   // Copies the rows that can be reached and pass their checksums, and commits now and then.
   void copy_whole_rows(Disk& into);
+  // Whether that passed over any because a read failed.
+  [[nodiscard]] bool left_out_unread() const { return left_out_unread_; }
   // Afterwards the main file alone holds all that was committed.
   void empty_log();
 
@@ -66,7 +74,6 @@ class SqliteDisk final : public Disk {
 
   void connect(const std::string& uri);
   [[nodiscard]] int failed_call() const;
-  void refuse_if_unread() const;
   void check(int status) const;
   bool read_bytes(std::span<unsigned char> into, std::int64_t at);
   void check_header();
@@ -81,6 +88,7 @@ class SqliteDisk final : public Disk {
 
   std::filesystem::path path_;
   Access access_;
+  bool left_out_unread_ = false;
   std::chrono::steady_clock::time_point checkpointed_at_;
   std::filesystem::file_time_type written_at_;
   std::unique_ptr<sqlite3, Close> db_;
