@@ -1,11 +1,12 @@
 #include "query/windows.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
-#include "query/derived_steps.h"
-#include "query/step_source.h"
+#include "query/exact_stretches.h"
 #include "query/sweep.h"
+#include "query/timed_charges.h"
 
 namespace lastin::query {
 namespace {
@@ -80,6 +81,27 @@ PathShares summarised_shares(const Source& source, Span span, const Tallies& tal
   return shares;
 }
 
+// A stored window knows more of the path than the records do. So it still serves if no more than a
+// sliver of it, with no cause, lies outside the steps.
+std::optional<TotalsWindow> without_sliver(std::string_view piece,
+                                           std::span<const GenerationPart> outside) {
+  constexpr double kSliver = 0.01;
+  TotalsWindow window = decode_totals(piece);
+  double outside_ns = 0;
+  for (const GenerationPart& part : outside) {
+    if (!part.counts || !span_in(window).holds(part.record.generation)) continue;
+    if (part.record.cause) return std::nullopt;
+    outside_ns += static_cast<double>(part.record.duration_ns);
+  }
+  const double share = outside_ns / std::max(shares_of(window).path_ns(), 1.0);
+  if (share > kSliver) return std::nullopt;
+  for (PathTotals& row : window.path->rows) {
+    for (Nanos* time_ns : {&row.path_ns, &row.folded_ns})
+      *time_ns -= std::llround(share * static_cast<double>(*time_ns));
+  }
+  return window;
+}
+
 }  // namespace
 
 Period period_of(const Source& source, Span settled) {
@@ -127,13 +149,18 @@ Span generations_in(const Source& source, Period period) {
   return {nearest_start(period.from_ns), nearest_start(period.to_ns)};
 }
 
+std::size_t main_barrier(std::span<const Window> windows) {
+  return std::ranges::max_element(
+             windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); }) -
+         windows.begin();
+}
+
 std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
   if (sources.size() == 1) return {resolve(sources[0], range)};
   std::vector<Window> windows;
   for (const Source& source : sources) windows.push_back(resolve(source, {}));
   if (windows.empty() || (!range.from && !range.to)) return windows;
-  Window& main = *std::ranges::max_element(
-      windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); });
+  Window& main = windows[main_barrier(windows)];
   const Source& main_source = sources[&main - windows.data()];
   main = resolve(main_source, range);
   const Period period = period_of(main_source, main.settled);
@@ -174,6 +201,30 @@ std::pair<Period, Nanos> RunTotals::windows_around(Period period) const {
   return {covered, longest_ns};
 }
 
+Period RunTotals::window_at(NodeId node, Nanos time_ns) const {
+  const Piece* alike = nullptr;
+  bool differ = false;
+  const auto is_open = [&](const Piece& piece) {
+    return piece.head.from_ns < time_ns && time_ns <= piece.head.to_ns;
+  };
+  const auto seconds = [](const Piece& piece) {
+    return std::pair(piece.head.from_ns / kSecond, piece.head.to_ns / kSecond);
+  };
+  for (const Piece& piece : of_nodes_) {
+    if (!is_open(piece)) continue;
+    differ = differ || (alike != nullptr && seconds(*alike) != seconds(piece));
+    alike = &piece;
+  }
+  // Hosts' windows mostly agree, and then need not be decoded.
+  if (alike != nullptr && !differ) return Period::of(alike->head);
+  for (const Piece& piece : of_nodes_) {
+    if (is_open(piece) &&
+        std::ranges::count(decode_totals(piece.bytes).rows, node, &OpTotals::node) > 0)
+      return Period::of(piece.head);
+  }
+  return {std::max<Nanos>(time_ns - 1, 0), time_ns};
+}
+
 void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const {
   std::vector<const Piece*> pieces;
   for (const Piece& piece : of_nodes_) {
@@ -185,44 +236,52 @@ void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) 
 }
 
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
-    : source_(source), has_nodes_(totals.has_nodes()) {
-  const Span asked = settled;
-  if (source.log.holds_steps() && !settled.empty()) {
-    const std::vector<Stretch> stretches = stretches_of(source, {settled.from, settled.last()});
-    source_ = stretches.at(0).source;
-    settled = resolve(source_, stretches[0].range).settled;
-    for (const auto& [barrier, range] : std::span(stretches).subspan(1))
-      later_.emplace_back(barrier, totals, resolve(barrier, range).settled);
-  }
-  span_ = settled;
-  period_ = period_of(source_, settled);
-  // One generation may hold hundreds of a rank's own steps, and then stands for no few of them.
-  if (source.derived && source.derived->rule().timed_rank && !asked.empty()) {
-    const Period own = period_of(source, asked);
-    const Nanos slack_ns = own.length_ns() / 10;
-    if (!settled.empty() && own.from_ns - period_.from_ns > slack_ns) ++settled.from;
-    if (!settled.empty() && period_.to_ns - own.to_ns > slack_ns) settled.end = settled.last();
-    if (settled.size() < span_.size()) period_ = own;
-    span_ = settled;
-  }
+    : CriticalPath(exact_stretches(source, settled), totals) {}
+
+CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTotals& totals)
+    : source_(stretches[0].source),
+      totals_(&totals),
+      span_(stretches[0].span),
+      whole_(stretches[0].whole),
+      touched_(stretches[0].touched),
+      period_(stretches[0].period) {
+  for (const ExactStretch& later : stretches.subspan(1)) later_.push_back({{&later, 1}, totals});
+  Span settled = whole_;
   std::span<const Piece> stored;
   if (const auto found = totals.of_paths_.find(source_.barrier());
       found != totals.of_paths_.end()) {
     stored = found->second;
   }
+  std::vector<Span> in_stored;
   for (const Piece& piece : stored) {
     const Span span = span_in(piece.head);
-    if (span.from < settled.from || span.end > settled.end) continue;
+    if (!span_.holds(span.from) || span.end > span_.end) continue;
+    if (whole_.holds(span.from) && span.end <= whole_.end) {
+      inside_.push_back(&piece);
+    } else if (auto window = without_sliver(piece.bytes, stretches[0].outside)) {
+      around_.push_back(std::move(*window));
+      in_stored.push_back(span);
+    } else {
+      continue;
+    }
     fill_in({settled.from, span.from}, stored);
-    inside_.push_back(&piece);
     settled.from = span.end;
   }
   fill_in(settled, stored);
+  for (const GenerationPart& part : stretches[0].parts) {
+    add_sums(part);
+    const auto has_it = [&](Span span) {
+      return part.counts && span.holds(part.record.generation);
+    };
+    if (std::ranges::none_of(in_stored, has_it)) add_window(part, stored);
+  }
+  if (stretches[0].outside.empty()) return;
+  const ExactStretch outside{.source = source_, .parts = stretches[0].outside};
+  outside_.push_back({{&outside, 1}, totals});
 }
 
-void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
-  if (span.empty()) return;
-  // The windows that overlap it, or else the nearest.
+// The windows that overlap the span, or else the nearest.
+PathShares CriticalPath::shares_like(Span span, std::span<const Piece> stored) {
   PathShares like;
   const auto first = std::ranges::partition_point(
       stored, [&](const Piece& piece) { return span_in(piece.head).end <= span.from; });
@@ -231,11 +290,43 @@ void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
        ++piece) {
     like.add(shares_of(decode_totals(piece->bytes)));
   }
+  return like;
+}
+
+void CriticalPath::add_window(const GenerationPart& part, std::span<const Piece> stored) {
+  const Record& record = part.record;
+  const PathShares like = shares_like({record.generation, record.generation + 1}, stored);
+  const PathShares::LinkKind mpi_kind = link_kinds(source_, like);
+  PathWindow window(record.generation, 1);
+  PathShares& shares = window.shares();
+  const auto folded_ns = static_cast<double>(shares.add_chain(record, mpi_kind));
+  if (const auto& run = part.unended) --shares.at(mpi_kind(run->op), run->node, run->op).runs;
+  shares.add_like(like, &PathShare::folded_ns, folded_ns);
+  window.count(record.generation, record.triggered_ns, record.duration_ns);
+  around_.push_back(window.take(source_.barrier()));
+}
+
+void CriticalPath::add_sums(const GenerationPart& part) {
+  const Record& record = part.record;
+  Tallies tallies;
+  tallies.add(record);
+  if (part.counts) {
+    of_parts_.steps.add(record);
+  } else {
+    of_parts_.steps.total_ns += record.duration_ns;
+    for (PathTally& tally : tallies.paths) tally.last = 0;
+  }
+  of_parts_.tallies.merge(tallies);
+}
+
+void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
+  if (span.empty()) return;
+  PathShares like = shares_like(span, stored);
   const bool summarised = like.all().empty();
   // The nodes' totals are held against the path's nodes, which summaries do not have.
-  const std::uint64_t most = !summarised  ? kMostRecordsRead
-                             : has_nodes_ ? UINT64_MAX
-                                          : kMostUnsummarised;
+  const std::uint64_t most = !summarised            ? kMostRecordsRead
+                             : totals_->has_nodes() ? UINT64_MAX
+                                                    : kMostUnsummarised;
   if (span.size() <= most) return read_records(span, like);
 
   const Period period = period_of(source_, span);
@@ -281,28 +372,66 @@ void CriticalPath::read_records(Span span, const PathShares& like) {
 }
 
 std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period around) const {
-  std::vector<CriticalPath> paths;
+  std::vector<CriticalPath> paths = outside_;
   if (span_.empty()) return paths;
   const Span all = resolve(source_, {}).settled;
-  if (const auto first = first_saved_after(source_, {all.from, span_.from}, around.from_ns))
-    paths.emplace_back(source_, totals, Span{first->generation, span_.from});
+  if (const auto first = first_saved_after(source_, {all.from, touched_.from}, around.from_ns))
+    paths.emplace_back(source_, totals, Span{first->generation, touched_.from});
   const CriticalPath& last = last_stretch();
-  Span after{last.span_.end, last.source_.progress().end};
+  if (&last != this) std::ranges::copy(last.outside_, std::back_inserter(paths));
+  Span after{last.touched_.end, last.source_.progress().end};
   if (const auto next = first_saved_after(last.source_, after, around.to_ns))
     after.end = next->generation;
   if (!after.empty()) paths.emplace_back(last.source_, totals, after);
   return paths;
 }
 
-void CriticalPath::each_window(const TakeWindow& take) const {
-  for (const Piece* piece : inside_) take(decode_totals(piece->bytes));
-  std::ranges::for_each(around_, take);
+void CriticalPath::take_last_delays(TotalsWindow& window, const TakeWindow& take) const {
+  std::vector<PathTotals>& rows = window.path->rows;
+  if (std::ranges::none_of(rows, [](const PathTotals& row) { return row.caused_ns > 0; })) return;
+  const auto split_off = [&](const Record& record) {
+    for (const TimedCharge& charge : timed_charges(record, source_.run->mpi)) {
+      const auto row =
+          std::ranges::find_if(rows, [&, &who = charge.culprit](const PathTotals& one) {
+            return one.caused_ns > 0 && one.node == who.node && window.ops[one.op] == who.op &&
+                   is_charged_to_node(who.kind, who.scope);
+          });
+      if (row == rows.end() || charge.folded) continue;
+      const Nanos part_ns = std::min(row->caused_ns, charge.culprit.excess_ns);
+      row->caused_ns -= part_ns;
+      const Period booked = totals_->window_at(row->node, charge.period.to_ns);
+      TotalsWindow own{booked.from_ns, booked.to_ns, {window.ops[row->op]}};
+      own.path = {source_.barrier(),
+                  record.generation,
+                  0,
+                  {window.path->kinds[row->op]},
+                  {{.node = row->node, .caused_ns = part_ns}}};
+      take(own);
+    }
+  };
+  const Span span = span_in(window);
+  Sweep{
+      .level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = split_off}
+      .run(source_, resolve(source_, {span.last(), span.last()}).settled);
+}
+
+void CriticalPath::each_window(const TakeWindow& take,
+                               const std::function<bool(Period)>& is_divided) const {
+  const auto give = [&](TotalsWindow window) {
+    if (is_divided && is_divided(Period::of(window)) && whole_.holds(span_in(window).last()))
+      take_last_delays(window, take);
+    take(window);
+  };
+  for (const Piece* piece : inside_) give(decode_totals(piece->bytes));
+  std::ranges::for_each(around_, give);
   Generation next = span_.end;
   for (const CriticalPath& later : later_) {
-    later.each_window([&](TotalsWindow window) {
-      window.path->first = next + (window.path->first - later.span_.from);
-      take(window);
-    });
+    later.each_window(
+        [&](TotalsWindow window) {
+          window.path->first = next + (window.path->first - later.span_.from);
+          take(window);
+        },
+        is_divided);
     next = next + later.span_.size();
   }
 }
@@ -314,7 +443,11 @@ Span CriticalPath::span() const {
 }
 
 SpanSums CriticalPath::sums(Detail detail, SummaryPart part, int level) const {
-  SpanSums all = sum_span(source_, span_, detail, part, level);
+  SpanSums all = sum_span(source_, whole_, detail, part, level);
+  const Nanos total_ns = add_times(all.steps.total_ns, of_parts_.steps.total_ns);
+  all.steps.merge(of_parts_.steps);
+  all.steps.total_ns = total_ns;
+  all.tallies.merge(of_parts_.tallies);
   Generation next = span_.end;
   for (const CriticalPath& later : later_) {
     SpanSums more = later.sums(detail, part, level);
