@@ -59,6 +59,11 @@ struct Evidence {
   }
 };
 
+bool is_quick(const RunSums& sums, const PeerTimes& peers) {
+  return has_run(sums) &&
+         Evidence::of(sums.runs, peers.common_ns() - sums.usual_ns(), peers).enough();
+}
+
 // Marks the run of slices with the clearest evidence, and then those on either side of it.
 void mark_spells(std::span<const Evidence> slices, std::size_t from, std::size_t end,
                  std::vector<bool>& slow) {
@@ -95,7 +100,10 @@ class OpJudge {
     for (std::size_t slice = 0; slice < spans_.size(); ++slice) peers_.push_back(peers_in(slice));
   }
 
-  void judge(Standing& standing, std::vector<NodeLoad>& loads, const NodeSet* members) {
+  OpVerdict judge(Standing& standing, const NodeSet* members) {
+    const std::vector<bool> none(table_.cells.size());
+    OpVerdict verdict{&table_, {}, none, none};
+    for (const PeerTimes& peers : peers_) verdict.common_ns.push_back(peers.common_ns());
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
     std::vector<std::size_t> judged;
@@ -116,10 +124,13 @@ class OpJudge {
       const std::vector<bool>& slow = all_slow[node];
       keep(slowness_of(node, slow), standing.excesses);
       keep(usual_surplus_of(node), standing.in_all_runs);
-      for (std::size_t slice = 0; slice < peers_.size(); ++slice)
-        add_load(slice, node, slow[slice], loads[slice * nodes_ + node]);
+      for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
+        verdict.slow[slice * nodes_ + node] = slow[slice];
+        verdict.quick[slice * nodes_ + node] = is_quick(at(slice, node), peers_[slice]);
+      }
     }
     add_drift(standing);
+    return verdict;
   }
 
  private:
@@ -203,18 +214,23 @@ class OpJudge {
     std::vector<double> surpluses_ns;
     Evidence all;
     double all_runs = 0;
+    double beyond_ns = 0;
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
       const RunSums& sums = at(slice, node);
       if (!has_run(sums) || spans_[slice].empty()) continue;
       surpluses_ns.push_back(sums.surplus_ns / sums.runs);
       all_runs += sums.runs;
       sum.runs += sums.runs * shares_[slice];
+      beyond_ns += sums.surplus_ns * shares_[slice];
       all.add(Evidence::of(sums.runs, 0, peers_[slice]));
     }
     if (surpluses_ns.size() < kFewestSlices) return sum;
     const double surplus_ns = lower_median(surpluses_ns);
     all.excess_ns = all_runs * surplus_ns;
-    if (all.enough()) sum.excess_ns = sum.runs * surplus_ns;
+    if (!all.enough()) return sum;
+    // Slices in which it was healthy can have most of the runs.
+    sum.runs = std::min(sum.runs, beyond_ns / surplus_ns);
+    sum.excess_ns = sum.runs * surplus_ns;
     return sum;
   }
 
@@ -228,37 +244,13 @@ class OpJudge {
     charged_ns_[slice] += excess_ns;
   }
 
-  // The lesser of what it needed beyond its peers in all its runs, and on the path. So neither a
-  // delay off the path is charged, nor more jitter than its slowness could have exposed.
-  [[nodiscard]] double slowness_ns(std::size_t slice, std::size_t node) const {
-    const RunSums& sums = at(slice, node);
-    if (!has_run(sums)) return 0;
-    const double peer_ns = peers_[slice].common_ns();
-    return std::max(0.0, std::min(sums.runs * (sums.usual_ns() - peer_ns),
-                                  sums.path_ns - sums.path_runs * peer_ns));
-  }
-
   StandingExcess slowness_of(std::size_t node, const std::vector<bool>& slow) {
     StandingExcess sum{table_.op, static_cast<NodeId>(node)};
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
-      if (slow[slice]) add(sum, slice, slowness_ns(slice, node), at(slice, node).path_runs);
+      const RunSums& sums = at(slice, node);
+      if (slow[slice]) add(sum, slice, slowness_ns(sums, peers_[slice].common_ns()), sums.path_runs);
     }
     return sum;
-  }
-
-  // The load has all of the node's work as its base so far. Jitter is taken out of that.
-  void add_load(std::size_t slice, std::size_t node, bool slow, NodeLoad& load) const {
-    const RunSums& sums = at(slice, node);
-    if (!has_run(sums)) return;
-    const double beyond_ns = sums.work_ns - sums.runs * peers_[slice].common_ns();
-    const double charged_ns = sums.caused_ns + (slow ? slowness_ns(slice, node) : 0);
-    load.base_ns -= beyond_ns;
-    load.excess_ns += slow ? std::max(beyond_ns, charged_ns) : charged_ns;
-    load.charged_ns += charged_ns;
-    if (charged_ns <= load.most_charged_ns) return;
-    load.most_charged_ns = charged_ns;
-    load.runs = sums.runs;
-    load.path_runs = sums.path_runs;
   }
 
   // An op with no usual time yet can be a cause with all of its length. What that leaves of its
@@ -347,9 +339,14 @@ class OpJudge {
 
 }  // namespace
 
-void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
-              std::vector<NodeLoad>& loads) {
-  OpJudge(table, table.cells.size() / path.spans.size(), path).judge(standing, loads, path.members);
+double slowness_ns(const RunSums& sums, double common_ns) {
+  if (!has_run(sums)) return 0;
+  return std::max(0.0, std::min(sums.runs * (sums.usual_ns() - common_ns),
+                                sums.path_ns - sums.path_runs * common_ns));
+}
+
+OpVerdict judge_op(const OpTable& table, const JudgedPath& path, Standing& standing) {
+  return OpJudge(table, table.cells.size() / path.spans.size(), path).judge(standing, path.members);
 }
 
 }  // namespace lastin::query

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "query/shadow.h"
 #include "query/standing.h"
 
 namespace lastin::query {
@@ -52,8 +51,20 @@ struct JudgedPath {
   std::span<const double> shares;  // How much of each slice's totals is within its time.
 };
 
-// Adds to `standing`, and to `loads`, which are laid out as the table's cells are.
-void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
-              std::vector<NodeLoad>& loads);
+// How the nodes' runs of an op compare with their peers'.
+struct OpVerdict {
+  const OpTable* table = nullptr;
+  std::vector<double> common_ns;  // By slice: what a run takes on all nodes.
+  // By cell: whether the node was clearly slower than that, or quicker.
+  std::vector<bool> slow;
+  std::vector<bool> quick;
+};
+
+// The lesser of what a node needed beyond its peers in all its runs, and on the path. So neither a
+// delay off the path is charged, nor more jitter than its slowness could have exposed.
+double slowness_ns(const RunSums& sums, double common_ns);
+
+// Adds to `standing`.
+OpVerdict judge_op(const OpTable& table, const JudgedPath& path, Standing& standing);
 
 }  // namespace lastin::query

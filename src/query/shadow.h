@@ -1,6 +1,6 @@
 // Estimates how much of a node's excess would still be lost if it alone were mended, because
-// another node is close behind it. No record has a path's slack, but the totals show whose excess
-// was hidden, and who has more to do anyway.
+// another node is close behind it. No record has a path's slack, but the totals show what each
+// rival had to do while the node was on the path.
 #pragma once
 
 #include <span>
@@ -8,19 +8,40 @@
 
 namespace lastin::query {
 
-// One node in one slice of time.
-struct NodeLoad {
-  double base_ns = 0;     // Its work, if it were as quick as its peers.
-  double excess_ns = 0;   // What it needed beyond that,
-  double charged_ns = 0;  // and the part of it that was on the path.
-  // Of the op for which it is charged most: how much, all its runs, and those on the path.
-  double most_charged_ns = 0;
+// One node's runs of one op in one slice of time.
+struct OpLoad {
   double runs = 0;
   double path_runs = 0;
-  bool is_member = true;  // The barrier does not wait for all the work of one that is not.
+  double charged_ns = 0;  // Their excess on the path.
+  double hidden_ns = 0;   // Their usual excess off the path.
+  double delays_ns = 0;   // Further excess there, which the slices around this one lack.
+  double quicker_ns = 0;  // By how much a run is clearly quicker than what is common.
 };
 
-// By node, as `loads` is. Each is at most the node's `charged_ns`.
-std::vector<double> shadows_ns(std::span<const NodeLoad> loads);
+// One node in that slice.
+struct NodeLoad {
+  std::size_t node = 0;
+  std::vector<OpLoad> ops;  // As `SliceLoads::ops`.
+  double other_ns = 0;      // Its work in ops that are not listed.
+  bool is_member = true;    // The barrier does not wait for all the work of one that is not.
+  // Of its charges: the part by which records show it to have led all others,
+  double led_ns = 0;
+  double tied_ns = 0;  // and the part for which they show that another came as late.
+};
+
+struct SliceLoads {
+  struct Op {
+    double common_ns = 0;  // Of one run.
+    double path_runs = 0;  // Of all nodes.
+  };
+
+  std::vector<Op> ops;
+  double generations = 0;
+  std::vector<NodeLoad> charged;
+  std::vector<NodeLoad> rivals;  // These may be charged too.
+};
+
+// As `slice.charged`. Each is at most what the node is charged.
+std::vector<double> shadows_ns(const SliceLoads& slice);
 
 }  // namespace lastin::query

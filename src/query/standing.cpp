@@ -5,6 +5,7 @@
 #include <map>
 
 #include "query/op_judge.h"
+#include "query/rivals.h"
 #include "query/skipped_calls.h"
 
 namespace lastin::query {
@@ -289,18 +290,6 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   return spans;
 }
 
-// `loads` are by slice, and then by node.
-std::vector<double> sum_shadows(std::span<NodeLoad> loads, std::size_t nodes,
-                                const NodeSet& members) {
-  std::vector<double> sums_ns(nodes);
-  for (; !loads.empty(); loads = loads.subspan(nodes)) {
-    for (std::size_t node = 0; node < nodes; ++node)
-      loads[node].is_member = members.contains(static_cast<NodeId>(node));
-    std::ranges::transform(sums_ns, shadows_ns(loads.first(nodes)), sums_ns.begin(), std::plus());
-  }
-  return sums_ns;
-}
-
 }  // namespace
 
 void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
@@ -322,14 +311,13 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
                       std::clamp<std::size_t>(kMostCells / nodes / tables.size(), 1, kMostSlices),
                       in_part ? window_ns : 0);
   for (auto& [hash, table] : tables) table.cells.resize(slices.size() * nodes);
-  std::vector<NodeLoad> all_work(slices.size() * nodes);
+  std::vector<double> all_work_ns(slices.size() * nodes);
   LongWindows long_windows(slices.size() * nodes);
   totals.each_of_nodes({kRunStart, period}, [&](const TotalsWindow& window) {
     slices.spread(window, [&](std::size_t slice, float share) {
       for (const OpTotals& row : window.rows) {
         if (raw(row.node) < nodes)
-          all_work[slice * nodes + raw(row.node)].base_ns +=
-              share * static_cast<float>(row.work_ns);
+          all_work_ns[slice * nodes + raw(row.node)] += share * static_cast<float>(row.work_ns);
       }
     });
     add_totals(tables, slices, window);
@@ -342,14 +330,14 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
-    std::vector<NodeLoad> loads = all_work;
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)
                                                : std::vector<double>(slices.size(), 1);
     Standing found{.unjudged_ops = unjudged};
+    std::vector<OpVerdict> verdicts;
     for (const auto& [hash, table] : tables)
-      judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found, loads);
-    found.shadows_ns = sum_shadows(loads, nodes, members);
+      verdicts.push_back(judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found));
+    found.shadows_ns = sum_shadows_ns(paths[i], spans, verdicts, all_work_ns);
     take(i, std::move(found));
   }
 }

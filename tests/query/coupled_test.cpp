@@ -4,6 +4,7 @@
 #include "query/compare.h"
 #include "query/components.h"
 #include "query/explain.h"
+#include "query/gain_score.h"
 #include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/step_source.h"
@@ -88,55 +89,32 @@ struct CoupledModel {
     }
     return made;
   }
-
-  [[nodiscard]] Nanos elapsed_ns() const { return Execution(scenario()).end() - sim::SimTime{}; }
-};
-
-struct GainScore {
-  int trials = 0;
-  std::vector<std::string> misses;
-
-  void add(Nanos said_ns, const CoupledModel& model, const CoupledModel& mended) {
-    const Nanos elapsed_ns = model.elapsed_ns();
-    const Nanos real_ns = elapsed_ns - mended.elapsed_ns();
-    ++trials;
-    if (std::abs(said_ns - real_ns) <= std::max(real_ns / 5, elapsed_ns / 50)) return;
-    misses.push_back(fmt::format("seed {}: said {} ms, gained {} of {}", model.seed,
-                                 said_ns / kMilli, real_ns / kMilli, elapsed_ns / kMilli));
-  }
-  void expect_nine_in_ten(const std::string& whose) const {
-    testing::Test::RecordProperty(whose, fmt::format("{} misses in {}", misses.size(), trials));
-    EXPECT_THAT(misses, testing::SizeIs(testing::Le(trials / 10))) << whose;
-  }
 };
 
 class CoupledGains : public testing::TestWithParam<Coupling> {};
 
 TEST_P(CoupledGains, AreWhatMendingGives) {
-  GainScore of_ranks;
-  GainScore of_components;
-  for (std::uint64_t seed = 1; seed <= seed_count(10); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count(25); ++seed) {
     const CoupledModel model = CoupledModel::random(GetParam(), seed);
     SimulatedStore store;
     const Source steps = open_main_barrier(store.record(Execution(model.scenario())), "", "");
-    Nanos said_ns = 0;
-    for (const Json& row : top({&steps, 1}, {.by = By::node, .limit = model.ranks}).items) {
-      if (row["node"] == model.slow_rank) said_ns = row["gain_ns"];
-    }
+    const Ranking ranking = top({&steps, 1}, {.by = By::node, .limit = model.ranks});
+    const Nanos whole_ns = elapsed_ns(model.scenario());
     CoupledModel mended = model;
     mended.slowness = 0;
-    of_ranks.add(said_ns, model, mended);
+    EXPECT_TRUE(is_gain(figure_of(ranking, model.slow_rank, "gain_ns"), whole_ns,
+                        elapsed_ns(mended.scenario())))
+        << "seed " << seed << ", rank " << model.slow_rank;
 
     const std::vector<Json> rows = profile_by_component(steps, {}).items;
     ASSERT_EQ(rows.size(), model.work_ns.size()) << "seed " << seed;
     for (const Json& row : rows) {
       mended = model;
       mended.work_ns[model.component_of(std::stoul(text_of(row["ranks"])))] = 0;
-      of_components.add(row["gain_ns"], model, mended);
+      EXPECT_TRUE(is_gain(row["gain_ns"], whole_ns, elapsed_ns(mended.scenario())))
+          << "seed " << seed << ", ranks " << row["ranks"];
     }
   }
-  of_ranks.expect_nine_in_ten("ranks");
-  of_components.expect_nine_in_ten("components");
 }
 
 INSTANTIATE_TEST_SUITE_P(All, CoupledGains,
