@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "query/head_start.h"
 #include "query/path_rows.h"
 #include "query/range_times.h"
 #include "query/step_source.h"
@@ -38,14 +39,22 @@ PathOwners owners_of(const CriticalPath& path, std::span<const Component> compon
   });
   PathOwners owners{ByComponent(components.size())};
   const PathRows rows = rows_of(path);
-  // Pauses, and causes that stand for many ops, are in no window.
-  ByComponent charged_ns(components.size());
   const SpanSums sums = path.sums(Detail::without_chains);
+  // Causes that stand for many ops are in no window, and nor are pauses.
+  for (const OpTally& tally : sums.tallies.ops) {
+    const std::size_t owner = component_with(components, tally.blame.worst.node);
+    if (tally.kind != CauseKind::op || tally.blame.steps == 0 || owner == components.size()) continue;
+    const auto [found, fresh] = runners.try_emplace(tally.op.hash(), components.size());
+    if (fresh) found->second[owner] = 1;
+  }
+  ByComponent charged_ns(components.size());
   for (const auto& [node, blame] : sums.tallies.nodes) {
     if (const std::size_t owner = component_with(components, node); owner < components.size())
       charged_ns[owner] += static_cast<double>(blame.excess_ns);
   }
   for (const PathShare& row : rows.all.all()) {
+    // It may be a wait for any component, so it is not known to be this one's own.
+    if (row.kind == PathKind::unknown) continue;
     const auto found = runners.find(row.op.hash());
     const ByComponent& weights = found != runners.end() ? found->second : charged_ns;
     if ((row.kind != PathKind::op && row.kind != PathKind::relay) || total_of(weights) <= 0) {
@@ -89,6 +98,20 @@ std::optional<Source> widest_barrier(const Source& any, std::span<const Progress
       return Source{any.reader, any.run, barrier.log};
   }
   return std::nullopt;
+}
+
+// Head starts are looked up only if they would matter, since that takes each component's steps.
+ByComponent gains_of(const Source& source, std::span<const Component> components,
+                     std::vector<ComponentLoad> loads, double elapsed_ns) {
+  ByComponent gains_ns = component_gains_ns(loads, elapsed_ns);
+  for (ComponentLoad& load : loads) load.has_head_start = !load.serves;
+  if (!source.run->mpi || component_gains_ns(loads, elapsed_ns) == gains_ns) return gains_ns;
+  for (std::size_t i = 0; i < loads.size(); ++i) {
+    loads[i].has_head_start =
+        !loads[i].serves &&
+        has_head_start(source, components, i, loads[i].work_ns / elapsed_ns);
+  }
+  return component_gains_ns(loads, elapsed_ns);
 }
 
 Nanos last_trigger_ns(const std::optional<Source>& source) {
@@ -170,7 +193,8 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
         shared_out(one.mean.work_ns + one.mean.wait_ns - one.load.own_ns, path.ops_ns, i);
     loads.push_back(one.load);
   }
-  const ByComponent gains_ns = component_gains_ns(loads, static_cast<double>(period.length_ns()));
+  const ByComponent gains_ns =
+      gains_of(source, components, std::move(loads), static_cast<double>(period.length_ns()));
   for (std::size_t i = 0; i < all.size(); ++i) all[i].gain_ns = gains_ns[i];
   return all;
 }

@@ -59,11 +59,6 @@ struct Evidence {
   }
 };
 
-bool is_quick(const RunSums& sums, const PeerTimes& peers) {
-  return has_run(sums) &&
-         Evidence::of(sums.runs, peers.common_ns() - sums.usual_ns(), peers).enough();
-}
-
 // Marks the run of slices with the clearest evidence, and then those on either side of it.
 void mark_spells(std::span<const Evidence> slices, std::size_t from, std::size_t end,
                  std::vector<bool>& slow) {
@@ -101,8 +96,7 @@ class OpJudge {
   }
 
   OpVerdict judge(Standing& standing, const NodeSet* members) {
-    const std::vector<bool> none(table_.cells.size());
-    OpVerdict verdict{&table_, {}, none, none};
+    OpVerdict verdict{&table_, {}, std::vector<bool>(table_.cells.size())};
     for (const PeerTimes& peers : peers_) verdict.common_ns.push_back(peers.common_ns());
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
@@ -124,10 +118,8 @@ class OpJudge {
       const std::vector<bool>& slow = all_slow[node];
       keep(slowness_of(node, slow), standing.excesses);
       keep(usual_surplus_of(node), standing.in_all_runs);
-      for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
+      for (std::size_t slice = 0; slice < peers_.size(); ++slice)
         verdict.slow[slice * nodes_ + node] = slow[slice];
-        verdict.quick[slice * nodes_ + node] = is_quick(at(slice, node), peers_[slice]);
-      }
     }
     add_drift(standing);
     return verdict;
@@ -218,10 +210,11 @@ class OpJudge {
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
       const RunSums& sums = at(slice, node);
       if (!has_run(sums) || spans_[slice].empty()) continue;
-      surpluses_ns.push_back(sums.surplus_ns / sums.runs);
+      const double all_ns = sums.surplus_ns + sums.further_runs * peers_[slice].lower_median_ns;
+      surpluses_ns.push_back(all_ns / sums.runs);
       all_runs += sums.runs;
       sum.runs += sums.runs * shares_[slice];
-      beyond_ns += sums.surplus_ns * shares_[slice];
+      beyond_ns += all_ns * shares_[slice];
       all.add(Evidence::of(sums.runs, 0, peers_[slice]));
     }
     if (surpluses_ns.size() < kFewestSlices) return sum;

@@ -11,10 +11,12 @@ namespace lastin::query {
 struct RunSums {
   float runs = 0;
   float work_ns = 0;
+  float wait_ns = 0;
   float surplus_ns = 0;  // Beyond as many runs of the median node.
   float path_runs = 0;
   float path_ns = 0;
   float caused_ns = 0;
+  float further_runs = 0;  // Not among `runs`, though their time is: see further_runs.h.
 
   [[nodiscard]] double mean_ns() const { return work_ns / runs; }
   [[nodiscard]] double usual_ns() const { return std::max(work_ns - caused_ns, 0.0F) / runs; }
@@ -55,9 +57,7 @@ struct JudgedPath {
 struct OpVerdict {
   const OpTable* table = nullptr;
   std::vector<double> common_ns;  // By slice: what a run takes on all nodes.
-  // By cell: whether the node was clearly slower than that, or quicker.
-  std::vector<bool> slow;
-  std::vector<bool> quick;
+  std::vector<bool> slow;  // By cell: whether the node was clearly slower than that.
 };
 
 // The lesser of what a node needed beyond its peers in all its runs, and on the path. So neither a

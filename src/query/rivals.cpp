@@ -89,9 +89,16 @@ class RivalFinder {
     if (!has_run(sums)) return load;
     const double common_ns = op.common_ns[slice];
     load.charged_ns = sums.caused_ns;
-    if (op.quick[cell]) load.quicker_ns = common_ns - sums.usual_ns();
-    if (!op.slow[cell]) return load;
+    // Other probes book the wait before a run.
+    if (path_.source().run->mpi) load.with_wait_ns = (sums.work_ns + sums.wait_ns) / sums.runs;
+    const double on_path = std::min(load.path_runs, load.runs);
+    if (!op.slow[cell] || sums.usual_ns() < common_ns) {
+      load.offset_ns = sums.usual_ns() - common_ns;
+      load.uncharged_ns = on_path * load.offset_ns;
+      return load;
+    }
     load.charged_ns += slowness_ns(sums, common_ns);
+    load.uncharged_ns = std::max(on_path * (sums.mean_ns() - common_ns) - load.charged_ns, 0.0);
     const double off_path_ns = std::max(sums.work_ns - sums.runs * common_ns - load.charged_ns, 0.0);
     const std::optional<double> around_ns = excess_around_ns(op, slice, node);
     load.hidden_ns = off_path_ns;

@@ -1,14 +1,16 @@
 #include "query/shadow.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
-#include <numeric>
+#include <span>
 
 namespace lastin::query {
 namespace {
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 constexpr double kFewestRuns = 1e-3;
+constexpr double kFrequentShare = 0.1;
 
 double sum_over_ops(const NodeLoad& load, double OpLoad::*part) {
   double sum = 0;
@@ -42,7 +44,6 @@ struct Holder {
   const NodeLoad* load = nullptr;
   double charged_ns = 0;
   double share = 0;     // Of the steps, those in which its excess was on the path.
-  double spared_ns = 0;  // What it made up there, in ops at which it is quick.
 };
 
 Holder holder_of(const NodeLoad& load, const SliceLoads& slice) {
@@ -50,7 +51,6 @@ Holder holder_of(const NodeLoad& load, const SliceLoads& slice) {
   std::pair<double, double> largest;  // An op's work, and its runs.
   for (std::size_t i = 0; i < slice.ops.size(); ++i) {
     const OpLoad& op = load.ops[i];
-    holder.spared_ns += op.path_runs * op.quicker_ns;
     largest = std::max(largest, {op.runs * slice.ops[i].common_ns, op.runs});
   }
   const OpLoad& worst = *std::ranges::max_element(load.ops, {}, &OpLoad::charged_ns);
@@ -60,17 +60,29 @@ Holder holder_of(const NodeLoad& load, const SliceLoads& slice) {
   return holder;
 }
 
+// The rival began and ended its runs when the holder did, so it waited out all of the holder's lead
+// there. That lead then has no bearing on other ops, nor have theirs on it.
+bool is_waited_out(const OpLoad& own, const OpLoad& rivals) {
+  constexpr double kMostApart = 0.25;
+  if (!own.with_wait_ns || !rivals.with_wait_ns) return false;
+  const double uneven_ns = std::max({(own.charged_ns + own.hidden_ns) / own.runs,
+                                     std::abs(own.offset_ns), std::abs(rivals.offset_ns)});
+  return std::abs(*own.with_wait_ns - *rivals.with_wait_ns) < kMostApart * uneven_ns;
+}
+
 // What one rival had to do beyond what is common, while each holder was on the path.
 class Rivalry {
  public:
   Rivalry(const SliceLoads& slice, std::span<const Holder> holders, const NodeLoad& rival)
       : slice_(slice), rival_(rival) {
     for (const Holder& holder : holders) {
-      if (holder.load->node != rival.node) places_.push_back({&holder, holder.spared_ns});
+      if (holder.load->node != rival.node) places_.push_back({&holder});
     }
     double rest_ns = 0;
     for (std::size_t op = 0; op < slice.ops.size(); ++op) rest_ns += hide_in_op(op);
+    for (Place& place : places_) add_other_ops(place);
     hide_in_steps(rest_ns);
+    let_others_hide();
     hide_delays(sum_over_ops(rival, &OpLoad::delays_ns));
   }
 
@@ -81,79 +93,113 @@ class Rivalry {
  private:
   struct Place {
     const Holder* holder = nullptr;
-    double same_ns = 0;    // In the ops that the holder ran on the path.
-    double beside_ns = 0;  // In other ops.
+    double open_ns = 0;    // The shadow in ops whose leads add up,
+    double beside_ns = 0;  // to which the rival's work in other ops than the holder's is added.
+    // The charges of ops that were waited out, and the shadow on those.
+    double closed_charged_ns = 0;
+    double closed_ns = 0;
+    double late_ns = 0;  // By which the rival began those later than the holder.
 
-    [[nodiscard]] double shadow_ns() const { return same_ns + std::max(beside_ns, 0.0); }
-    [[nodiscard]] double lead_ns() const { return std::max(holder->charged_ns - shadow_ns(), 0.0); }
-    [[nodiscard]] double lead_in_step_ns() const { return lead_ns() / holder->share; }
+    [[nodiscard]] double shadow_ns() const {
+      return closed_ns + std::clamp(open_ns, 0.0, std::max(holder->charged_ns - closed_charged_ns, 0.0));
+    }
+    [[nodiscard]] double lead_ns() const { return holder->charged_ns - shadow_ns(); }
+    [[nodiscard]] double open_lead_in_step_ns() const {
+      return std::max(holder->charged_ns - closed_charged_ns - open_ns, 0.0) / holder->share;
+    }
   };
 
   // Puts the rival's runs in place of the holders', and returns the part of their excess that the
   // holders' own excess in this op cannot have hidden.
   double hide_in_op(std::size_t op) {
     const OpLoad& its = rival_.ops[op];
-    const auto [common_ns, path_runs] = slice_.ops[op];
     // The path went through other ops at the same time as these.
-    const double bypassed = std::max(its.runs - path_runs, 0.0);
+    const double bypassed = std::max(its.runs - slice_.ops[op].path_runs, 0.0);
     const auto cover_of = [&](const Place& place) {
       const OpLoad& own = place.holder->load->ops[op];
       return Cover{own.path_runs, own.charged_ns / std::max(own.path_runs, kFewestRuns)};
     };
-    double hidden_in_run_ns = 0;
-    double rest_ns = its.hidden_ns;
+    double in_run_ns = 0;
     if (its.hidden_ns > 0) {
-      std::vector<Cover> covers{{bypassed, kEndless}};
+      std::vector<Cover> covers;
       std::ranges::transform(places_, std::back_inserter(covers), cover_of);
-      // No deeper than it is in the runs that it has to spread over.
-      hidden_in_run_ns = std::min(level_ns(covers, its.hidden_ns), deepest_ns(its, covers));
-      rest_ns -= bypassed * hidden_in_run_ns;
+      double deepest_ns = its.hidden_ns / std::max(its.runs - its.path_runs, 1.0);
+      for (const Cover& cover : covers) deepest_ns = std::max(deepest_ns, cover.depth_ns);
+      covers.push_back({bypassed, deepest_ns});
+      in_run_ns = std::min(level_ns(covers, its.hidden_ns), deepest_ns);
     }
+    double rest_ns = its.hidden_ns - bypassed * in_run_ns;
     for (Place& place : places_) {
-      const NodeLoad& own = *place.holder->load;
+      const OpLoad& own = place.holder->load->ops[op];
       const auto [runs, depth_ns] = cover_of(place);
-      const double hidden_ns = runs * std::min(hidden_in_run_ns, depth_ns);
+      const double hidden_ns = runs * std::min(in_run_ns, depth_ns);
       rest_ns -= hidden_ns;
-      place.same_ns += hidden_ns - runs * its.quicker_ns;
-      double more_runs = place.holder->share * (its.runs - own.ops[op].runs);
-      more_runs = std::min(more_runs, bypassed);
-      if (rival_.is_member || own.is_member) {
-        place.beside_ns += (more_runs > 0 && !rival_.is_member ? 0 : more_runs) * common_ns;
+      const double shadow_ns = hidden_ns + std::min(runs, its.runs) * its.offset_ns - own.uncharged_ns;
+      if (is_waited_out(own, its)) {
+        place.closed_charged_ns += own.charged_ns;
+        place.closed_ns += std::clamp(shadow_ns, 0.0, own.charged_ns);
+        if (own.charged_ns > 0)
+          place.late_ns += runs * std::max(*own.with_wait_ns - *its.with_wait_ns, 0.0);
+      } else {
+        place.open_ns += shadow_ns;
       }
-      place.beside_ns += std::max(more_runs, 0.0) * (hidden_in_run_ns - its.quicker_ns);
+      const double more_runs = std::min(place.holder->share * (its.runs - own.runs), bypassed);
+      if (more_runs > 0) place.beside_ns += more_runs * (in_run_ns + its.offset_ns);
+      if (more_runs > 0 ? rival_.is_member : is_held_against(place))
+        place.beside_ns += more_runs * slice_.ops[op].common_ns;
     }
     return std::max(rest_ns, 0.0);
   }
 
-  static double deepest_ns(const OpLoad& its, std::span<const Cover> covers) {
-    double most_ns = its.hidden_ns / std::max(its.runs - its.path_runs, 1.0);
-    for (const Cover& cover : covers.subspan(1)) most_ns = std::max(most_ns, cover.depth_ns);
-    return most_ns;
+  // Of two outsiders neither is known to have more to do.
+  [[nodiscard]] bool is_held_against(const Place& place) const {
+    return rival_.is_member || place.holder->load->is_member;
+  }
+
+  void add_other_ops(Place& place) const {
+    if (is_held_against(place)) {
+      place.beside_ns += place.holder->share *
+                         ((rival_.is_member ? rival_.other_ns : 0) - place.holder->load->other_ns);
+    }
+    place.open_ns += std::max(place.beside_ns, 0.0);
   }
 
   // Excess that was hidden by the holders' excess in other ops.
   void hide_in_steps(double hidden_ns) {
+    for (Place& place : places_) {
+      const double late_ns = std::clamp(place.closed_charged_ns - place.closed_ns, 0.0,
+                                        std::min(place.late_ns, hidden_ns));
+      place.closed_ns += late_ns;
+      hidden_ns -= late_ns;
+    }
     std::vector<Cover> covers;
-    for (Place& place : places_) {
-      const NodeLoad& own = *place.holder->load;
-      if (rival_.is_member || own.is_member) {
-        place.beside_ns +=
-            place.holder->share * ((rival_.is_member ? rival_.other_ns : 0) - own.other_ns);
-      }
-      covers.push_back({place.holder->share, place.lead_in_step_ns()});
+    double shares = 0;
+    for (const Place& place : places_) {
+      covers.push_back({place.holder->share, place.open_lead_in_step_ns()});
+      if (covers.back().depth_ns > 0) shares += place.holder->share;
     }
-    const double in_step_ns = level_ns(covers, hidden_ns);
+    // Holders that share a step each face all that the rival has in it.
+    const double in_step_ns = level_ns(covers, hidden_ns) * std::max(shares, 1.0);
     for (Place& place : places_) {
-      place.same_ns += place.holder->share * std::min(in_step_ns, place.lead_in_step_ns());
+      const double lead_ns = place.open_lead_in_step_ns();
+      place.open_ns += place.holder->share * std::min(in_step_ns, std::max(lead_ns, hidden_ns));
     }
-    // Two that were on the path too often to have taken turns were on it together, and then the
-    // other's excess would go on hiding the rival.
+  }
+
+  // Two that were on the path too often to have taken turns were on it together, and then the
+  // other's excess would go on hiding the rival.
+  void let_others_hide() {
+    std::vector<Place> frequent;
+    std::ranges::copy_if(places_, std::back_inserter(frequent),
+                         [](const Place& place) { return place.holder->share > kFrequentShare; });
     for (Place& place : places_) {
-      if (place.beside_ns <= 0) continue;
-      for (const Place& other : places_) {
-        const double together = place.holder->share + other.holder->share - 1;
-        if (&other != &place && together > 0)
-          place.beside_ns -= together * other.holder->charged_ns / other.holder->share;
+      const double share = place.holder->share;
+      const double in_step_ns = std::max(place.open_ns, 0.0) / share;
+      for (const Place& other : frequent) {
+        const double together = share + other.holder->share - 1;
+        if (other.holder == place.holder || together <= 0) continue;
+        const double hides_ns = other.holder->charged_ns - other.closed_charged_ns;
+        place.open_ns -= together * std::min(hides_ns / other.holder->share, in_step_ns);
       }
     }
   }
@@ -177,7 +223,7 @@ class Rivalry {
       Place& place = places_[i];
       const double part_ns =
           i < hiding ? room_ns(place) * delays_ns / std::max(all_room_ns, delays_ns) : 0;
-      place.same_ns += std::max(part_ns, std::min(delays_ns, place.holder->load->tied_ns));
+      place.closed_ns += std::max(part_ns, std::min(delays_ns, place.holder->load->tied_ns));
     }
   }
 

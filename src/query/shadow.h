@@ -3,7 +3,7 @@
 // rival had to do while the node was on the path.
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
 namespace lastin::query {
@@ -15,7 +15,11 @@ struct OpLoad {
   double charged_ns = 0;  // Their excess on the path.
   double hidden_ns = 0;   // Their usual excess off the path.
   double delays_ns = 0;   // Further excess there, which the slices around this one lack.
-  double quicker_ns = 0;  // By how much a run is clearly quicker than what is common.
+  // What a run took beyond what is common, if the node is not clearly slow. It may be negative,
+  double offset_ns = 0;
+  double uncharged_ns = 0;  // as may this: what its runs on the path took beyond that and the charge.
+  // A run with the wait that follows it, where that is known.
+  std::optional<double> with_wait_ns;
 };
 
 // One node in that slice.

@@ -13,6 +13,7 @@ struct ComponentLoad {
   std::vector<double> waits_ns;  // For each component, how long that kept all of this one waiting.
   bool serves =
       false;  // It has no loop of its own, so it works only once others have sent it data.
+  bool has_head_start = false;  // See head_start.h. Two that have one do not run in sequence.
 };
 
 // For each component: by how much the period would shrink if its work took no time.

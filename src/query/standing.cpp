@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "query/further_runs.h"
 #include "query/op_judge.h"
 #include "query/rivals.h"
 #include "query/skipped_calls.h"
@@ -11,7 +12,7 @@
 namespace lastin::query {
 namespace {
 
-// Pairs of a node and an op, times slices of time. Each takes 24 bytes.
+// Pairs of a node and an op, times slices of time. Each takes 32 bytes.
 constexpr std::size_t kMostCells = 2'000'000;
 constexpr std::size_t kMostSlices = 128;
 constexpr std::size_t kMostJudgedOps = 512;
@@ -165,6 +166,7 @@ void add_totals(OpTables& tables, const Slices& slices, const TotalsWindow& wind
              const float runs = share * static_cast<float>(row.runs);
              sums.runs += runs;
              sums.work_ns += share * static_cast<float>(row.work_ns);
+             sums.wait_ns += share * static_cast<float>(row.wait_ns);
              if (window.from_ns < kRunStart.to_ns && runs > 0) table.ran_at_start = true;
              if (const std::optional<Nanos>& spread_ns = window.spreads_ns[row.op]) {
                table.spread_weight += runs;
@@ -251,7 +253,7 @@ void move_misplaced(const CauseShares& shares) {
 std::vector<Span> add_path(OpTables& tables, const Slices& slices, const CriticalPath& path,
                            std::span<const CriticalPath> beside, const LongWindows& long_windows) {
   for (auto& [hash, table] : tables) {
-    for (RunSums& sums : table.cells) sums = {sums.runs, sums.work_ns, sums.surplus_ns};
+    for (RunSums& sums : table.cells) sums = {sums.runs + sums.further_runs, sums.work_ns, sums.wait_ns, sums.surplus_ns};
   }
   std::vector<Span> spans(slices.size());
   std::vector<CauseShares> all_shares;
@@ -329,6 +331,9 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
+    if (!paths[i].source().run->mpi) {
+      for (auto& [hash, table] : tables) fold_further_runs(table, spans, all_work_ns);
+    }
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)
@@ -338,6 +343,11 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     for (const auto& [hash, table] : tables)
       verdicts.push_back(judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found));
     found.shadows_ns = sum_shadows_ns(paths[i], spans, verdicts, all_work_ns);
+    // The charges leave that out already.
+    for (const StandingExcess& part : found.drift_in_causes) {
+      double& shadow_ns = found.shadows_ns[raw(part.node)];
+      shadow_ns = std::max(shadow_ns - part.excess_ns, 0.0);
+    }
     take(i, std::move(found));
   }
 }

@@ -18,7 +18,8 @@ using mpi_sim::Verb;
 using testing::HasSubstr;
 using testing::Not;
 
-enum class Coupling : std::uint8_t { side_by_side, in_sequence, output_server };
+// With `in_pairs`, two run in sequence, beside another two.
+enum class Coupling : std::uint8_t { side_by_side, in_sequence, output_server, in_pairs };
 
 struct CoupledModel {
   Coupling coupling = Coupling::side_by_side;
@@ -32,7 +33,7 @@ struct CoupledModel {
   static CoupledModel random(Coupling coupling, std::uint64_t seed) {
     sim::Random random(seed);
     const auto up_to = [&](Nanos most) { return static_cast<std::uint32_t>(random.up_to(most)); };
-    const std::uint32_t components = coupling == Coupling::output_server ? 2 : 2 + up_to(1);
+    const std::uint32_t components = coupling == Coupling::output_server ? 2 : coupling == Coupling::in_pairs ? 4 : 2 + up_to(1);
     CoupledModel model{coupling, components * (2 + up_to(2))};
     if (coupling == Coupling::output_server) --model.ranks;
     for (std::uint32_t i = 0; i < components; ++i)
@@ -53,6 +54,7 @@ struct CoupledModel {
   [[nodiscard]] double share_of(std::size_t component, std::uint32_t turn,
                                 std::uint32_t turns) const {
     if (coupling == Coupling::in_sequence) return component == turn ? 1 : 0.001;
+    if (coupling == Coupling::in_pairs) return component % 2 == turn ? 1 : 0.001;
     if (coupling == Coupling::output_server && component == 1) return turn == 0 ? 1 : 0.001;
     return 1.0 / turns;
   }
@@ -66,11 +68,20 @@ struct CoupledModel {
                            .steps = 100};
     made.programs = components;
     made.conditions.seed = seed;
-    const std::uint32_t turns = coupling == Coupling::in_sequence ? components : 1 + seed % 3;
+    const bool in_pairs = coupling == Coupling::in_pairs;
+    if (in_pairs) {
+      made.splits.push_back({2});
+      made.prologue.push_back({Verb::split, kMicro, 2});
+    }
+    const std::uint32_t turns = coupling == Coupling::in_sequence ? components : in_pairs ? 2 : 1 + seed % 3;
     std::vector<std::uint32_t> sites;
     for (std::uint32_t turn = 0; turn < turns; ++turn) {
       sites.push_back(static_cast<std::uint32_t>(made.step.size()));
       made.step.push_back({Verb::allreduce, 10 * kMicro, 1});
+      if (in_pairs) {
+        made.step.push_back({Verb::allreduce, 10 * kMicro, turn == 0 ? 2U : 0U});
+        continue;
+      }
       if (coupling != Coupling::in_sequence && turn + 1 < turns) continue;
       made.step.push_back(
           {by_collective ? Verb::allreduce : Verb::sendrecv, 10 * kMicro, 0, ranks / components});
@@ -78,7 +89,7 @@ struct CoupledModel {
     sim::Random jitter(seed);
     for (std::uint32_t turn = 0; turn < made.steps * turns; ++turn) {
       const auto call =
-          static_cast<std::uint32_t>(1 + turn / turns * made.step.size() + sites[turn % turns]);
+          static_cast<std::uint32_t>(made.prologue.size() + turn / turns * made.step.size() + sites[turn % turns]);
       for (std::uint32_t rank = 0; rank < ranks; ++rank) {
         const std::size_t own = component_of(rank);
         const Nanos ns =
@@ -117,9 +128,46 @@ TEST_P(CoupledGains, AreWhatMendingGives) {
   }
 }
 
+// Each takes several steps in its turn, so most of its generations do not wait for the other.
+TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
+  for (std::uint64_t seed = 1; seed <= seed_count(10); ++seed) {
+    sim::Random random(seed);
+    mpi_sim::Scenario scenario{.ranks = 4,
+                               .ranks_per_host = 4,
+                               .splits = {{2}},
+                               .prologue = {{Verb::split, kMicro, 1}},
+                               .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::allreduce, kMicro, 1}},
+                               .programs = 2};
+    const std::array steps{1 + random.up_to(5), 1 + random.up_to(5)};
+    const std::array turn_ns{8 * kMilli + random.up_to(8 * kMilli),
+                             8 * kMilli + random.up_to(8 * kMilli)};
+    for (std::uint32_t turn = 0; turn < 200; ++turn) {
+      const std::uint32_t own = turn % 2;
+      scenario.order.push_back(0);
+      for (Nanos step = 0; step < steps[own]; ++step) {
+        scenario.order.push_back(1);
+        for (const std::uint32_t rank : {2 * own, 2 * own + 1}) {
+          scenario.uneven_ns[{scenario.order.size(), rank}] =
+              turn_ns[own] / steps[own] + random.up_to(20 * kMicro);
+        }
+      }
+    }
+    SimulatedStore store;
+    const Source any = open_main_barrier(store.record(Execution(scenario)), "", "");
+    const Nanos whole_ns = elapsed_ns(scenario);
+    const std::vector<Json> rows = profile_by_component(any, {}).items;
+    ASSERT_EQ(rows.size(), 2U) << "seed " << seed;
+    for (const Json& row : rows) {
+      EXPECT_TRUE(is_gain(row["gain_ns"], whole_ns,
+                          whole_ns - 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1]))
+          << "seed " << seed << ", ranks " << row["ranks"];
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(All, CoupledGains,
                          testing::Values(Coupling::side_by_side, Coupling::in_sequence,
-                                         Coupling::output_server));
+                                         Coupling::output_server, Coupling::in_pairs));
 
 TEST(CoupledJob, HasAllItsRanksInTheProfile) {
   SimulatedStore store;

@@ -1,4 +1,5 @@
 // Generated models of one component. Each rank's gain is checked by mending it and running again.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "query/gain_score.h"
@@ -48,6 +49,7 @@ class UnevenModel {
     }
     sim::Random jitter(plan_.conditions.seed);
     for (std::uint32_t call = 0; call < plan_.steps * calls(); ++call) {
+      if (call % calls() == 0) made.marks.insert({call, {1 + call / calls()}});
       made.order.push_back(order_[call % calls()]);
       for (std::uint32_t rank = 0; rank < ranks(); ++rank) {
         const double work_ns = works_ns[made.order.back()][rank];
@@ -58,6 +60,15 @@ class UnevenModel {
     for (const auto& [where, delay_ns] : delays_ns_)
       made.uneven_ns[where] += where.second == mended ? 0 : delay_ns;
     return made;
+  }
+
+  [[nodiscard]] std::string text() const {
+    std::string text;
+    for (std::uint32_t op = 0; op < works_ns_.size(); ++op) {
+      text += fmt::format("\n{} runs, verb {}: {:.0f}", std::ranges::count(order_, op),
+                          raw(plan_.step[op].verb), fmt::join(works_ns_[op], " "));
+    }
+    return text;
   }
 
  private:
@@ -127,7 +138,7 @@ TEST_P(RankGains, AreWhatMendingGives) {
       EXPECT_TRUE(
           is_gain(figure_of(ranking, rank, "gain_ns"), whole_ns, elapsed_ns(model.scenario(rank))))
           << "seed " << seed << ", rank " << rank << ", up to "
-          << figure_of(ranking, rank, "lost_ns") / kMilli;
+          << figure_of(ranking, rank, "lost_ns") / kMilli << model.text();
     }
   }
 }
