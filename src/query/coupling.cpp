@@ -43,7 +43,8 @@ PathOwners owners_of(const CriticalPath& path, std::span<const Component> compon
   // Causes that stand for many ops are in no window, and nor are pauses.
   for (const OpTally& tally : sums.tallies.ops) {
     const std::size_t owner = component_with(components, tally.blame.worst.node);
-    if (tally.kind != CauseKind::op || tally.blame.steps == 0 || owner == components.size()) continue;
+    if (tally.kind != CauseKind::op || tally.blame.steps == 0 || owner == components.size())
+      continue;
     const auto [found, fresh] = runners.try_emplace(tally.op.hash(), components.size());
     if (fresh) found->second[owner] = 1;
   }
@@ -108,8 +109,7 @@ ByComponent gains_of(const Source& source, std::span<const Component> components
   if (!source.run->mpi || component_gains_ns(loads, elapsed_ns) == gains_ns) return gains_ns;
   for (std::size_t i = 0; i < loads.size(); ++i) {
     loads[i].has_head_start =
-        !loads[i].serves &&
-        has_head_start(source, components, i, loads[i].work_ns / elapsed_ns);
+        !loads[i].serves && has_head_start(source, components, i, loads[i].work_ns / elapsed_ns);
   }
   return component_gains_ns(loads, elapsed_ns);
 }

@@ -43,14 +43,17 @@ struct RunCounts {
 
   // How much of `above_runs` kept it busy for longer than its peers.
   [[nodiscard]] double further_share() const {
-    if (own_path_runs <= 0 || runs - peers_runs <= kStepsOfSlack * std::max(runs / generations, 1.0))
+    if (own_path_runs <= 0 ||
+        runs - peers_runs <= kStepsOfSlack * std::max(runs / generations, 1.0))
       return 0;
     // Its workers take the runs in rounds, and only a further round costs time.
     const double workers = std::max(std::ceil(runs / path_runs - kRunsOfSlack), 1.0);
-    const auto rounds = [&](double all) { return std::ceil(all / generations / workers - kRunsOfSlack); };
-    const double further =
-        workers == 1 ? runs - peers_runs
-                     : runs * (1 - rounds(peers_runs) / std::max(rounds(runs), 1.0));
+    const auto rounds = [&](double all) {
+      return std::ceil(all / generations / workers - kRunsOfSlack);
+    };
+    const double further = workers == 1
+                               ? runs - peers_runs
+                               : runs * (1 - rounds(peers_runs) / std::max(rounds(runs), 1.0));
     if (workers > 1 && rounds(peers_runs) < 1) return 0;
     // A quick node takes more from a shared queue, and another may have more of other ops.
     return std::clamp(std::min(further, more_work_ns * runs / work_ns) / above_runs, 0.0, 1.0);

@@ -59,9 +59,9 @@ bool has_head_start(const Source& any, std::span<const Component> components, st
   const auto time_ns = [&](Span part) {
     return static_cast<double>(period_of(barrier, part).length_ns());
   };
-  const double work_ns = std::min(time_ns({from, waits[0]}), time_ns({Generation{raw(waits[1]) - before}, waits[1]}));
-  return 2 * work_ns >
-         work_share * time_ns({waits[0] + 1, waits[1] + 1});
+  const double work_ns =
+      std::min(time_ns({from, waits[0]}), time_ns({Generation{raw(waits[1]) - before}, waits[1]}));
+  return 2 * work_ns > work_share * time_ns({waits[0] + 1, waits[1] + 1});
 }
 
 }  // namespace lastin::query

@@ -8,6 +8,7 @@ namespace lastin::query {
 
 // Whether that one did most of a turn's work before it first waited for another. It works for
 // `work_share` of its time.
-bool has_head_start(const Source& any, std::span<const Component> components, std::size_t self, double work_share);
+bool has_head_start(const Source& any, std::span<const Component> components, std::size_t self,
+                    double work_share);
 
 }  // namespace lastin::query

@@ -96,8 +96,11 @@ class OpJudge {
   }
 
   OpVerdict judge(Standing& standing, const NodeSet* members) {
-    OpVerdict verdict{&table_, {}, std::vector<bool>(table_.cells.size())};
-    for (const PeerTimes& peers : peers_) verdict.common_ns.push_back(peers.common_ns());
+    OpVerdict verdict{.table = &table_, .slow = std::vector<bool>(table_.cells.size())};
+    for (const PeerTimes& peers : peers_) {
+      verdict.common_ns.push_back(peers.common_ns());
+      verdict.median_ns.push_back(peers.lower_median_ns);
+    }
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
     std::vector<std::size_t> judged;
@@ -241,7 +244,8 @@ class OpJudge {
     StandingExcess sum{table_.op, static_cast<NodeId>(node)};
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
       const RunSums& sums = at(slice, node);
-      if (slow[slice]) add(sum, slice, slowness_ns(sums, peers_[slice].common_ns()), sums.path_runs);
+      if (slow[slice])
+        add(sum, slice, slowness_ns(sums, peers_[slice].common_ns()), sums.path_runs);
     }
     return sum;
   }

@@ -56,8 +56,9 @@ struct JudgedPath {
 // How the nodes' runs of an op compare with their peers'.
 struct OpVerdict {
   const OpTable* table = nullptr;
-  std::vector<double> common_ns;  // By slice: what a run takes on all nodes.
-  std::vector<bool> slow;  // By cell: whether the node was clearly slower than that.
+  std::vector<double> common_ns;  // By slice: what a run takes on all nodes,
+  std::vector<double> median_ns;  // and on the median one, which can be more.
+  std::vector<bool> slow;         // By cell: whether the node was clearly slower than that.
 };
 
 // The lesser of what a node needed beyond its peers in all its runs, and on the path. So neither a

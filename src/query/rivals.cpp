@@ -99,7 +99,8 @@ class RivalFinder {
     }
     load.charged_ns += slowness_ns(sums, common_ns);
     load.uncharged_ns = std::max(on_path * (sums.mean_ns() - common_ns) - load.charged_ns, 0.0);
-    const double off_path_ns = std::max(sums.work_ns - sums.runs * common_ns - load.charged_ns, 0.0);
+    const double off_path_ns =
+        std::max(sums.work_ns - sums.runs * common_ns - load.charged_ns, 0.0);
     const std::optional<double> around_ns = excess_around_ns(op, slice, node);
     load.hidden_ns = off_path_ns;
     if (around_ns)
@@ -113,7 +114,12 @@ class RivalFinder {
     NodeLoad load{.node = node, .other_ns = work_ns_[cell], .is_member = is_member(node)};
     for (const OpVerdict& op : ops_) {
       load.ops.push_back(op_load(op, slice, node));
-      load.other_ns -= op.table->cells[cell].work_ns;
+      const RunSums& sums = op.table->cells[cell];
+      load.other_ns -= sums.work_ns;
+      if (op.slow[cell]) {
+        load.shared_ns +=
+            slowness_ns(sums, op.common_ns[slice]) - slowness_ns(sums, op.median_ns[slice]);
+      }
     }
     return load;
   }
@@ -128,8 +134,8 @@ class RivalFinder {
     for (const RankedStep& step : *slowest_) {
       const Record& record = step.record;
       const std::optional<Cause>& cause = record.cause;
-      if (record.generation < spans_[slice].from || record.generation >= spans_[slice].end || !cause || cause->kind != CauseKind::op ||
-          !cause->charged_to_node())
+      if (record.generation < spans_[slice].from || record.generation >= spans_[slice].end ||
+          !cause || cause->kind != CauseKind::op || !cause->charged_to_node())
         continue;
       const auto own = std::ranges::find(charged, raw(cause->node), &NodeLoad::node);
       if (own == charged.end()) continue;
@@ -153,7 +159,8 @@ class RivalFinder {
 }  // namespace
 
 std::vector<double> sum_shadows_ns(const CriticalPath& path, std::span<const Span> spans,
-                                   std::span<const OpVerdict> ops, std::span<const double> work_ns) {
+                                   std::span<const OpVerdict> ops,
+                                   std::span<const double> work_ns) {
   RivalFinder finder(path, spans, ops, work_ns);
   std::vector<double> sums_ns(finder.nodes());
   for (std::size_t slice = 0; slice < spans.size(); ++slice) {

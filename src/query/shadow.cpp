@@ -43,7 +43,7 @@ double level_ns(std::vector<Cover> covers, double hidden_ns) {
 struct Holder {
   const NodeLoad* load = nullptr;
   double charged_ns = 0;
-  double share = 0;     // Of the steps, those in which its excess was on the path.
+  double share = 0;  // Of the steps, those in which its excess was on the path.
 };
 
 Holder holder_of(const NodeLoad& load, const SliceLoads& slice) {
@@ -54,8 +54,8 @@ Holder holder_of(const NodeLoad& load, const SliceLoads& slice) {
     largest = std::max(largest, {op.runs * slice.ops[i].common_ns, op.runs});
   }
   const OpLoad& worst = *std::ranges::max_element(load.ops, {}, &OpLoad::charged_ns);
-  const double runs = std::max({worst.runs, std::min(largest.second, slice.generations),
-                                worst.path_runs, kFewestRuns});
+  const double runs = std::max(
+      {worst.runs, std::min(largest.second, slice.generations), worst.path_runs, kFewestRuns});
   holder.share = std::max(worst.path_runs, kFewestRuns) / runs;
   return holder;
 }
@@ -101,7 +101,8 @@ class Rivalry {
     double late_ns = 0;  // By which the rival began those later than the holder.
 
     [[nodiscard]] double shadow_ns() const {
-      return closed_ns + std::clamp(open_ns, 0.0, std::max(holder->charged_ns - closed_charged_ns, 0.0));
+      return closed_ns +
+             std::clamp(open_ns, 0.0, std::max(holder->charged_ns - closed_charged_ns, 0.0));
     }
     [[nodiscard]] double lead_ns() const { return holder->charged_ns - shadow_ns(); }
     [[nodiscard]] double open_lead_in_step_ns() const {
@@ -134,7 +135,8 @@ class Rivalry {
       const auto [runs, depth_ns] = cover_of(place);
       const double hidden_ns = runs * std::min(in_run_ns, depth_ns);
       rest_ns -= hidden_ns;
-      const double shadow_ns = hidden_ns + std::min(runs, its.runs) * its.offset_ns - own.uncharged_ns;
+      const double shadow_ns =
+          hidden_ns + std::min(runs, its.runs) * its.offset_ns - own.uncharged_ns;
       if (is_waited_out(own, its)) {
         place.closed_charged_ns += own.charged_ns;
         place.closed_ns += std::clamp(shadow_ns, 0.0, own.charged_ns);
@@ -236,8 +238,11 @@ class Rivalry {
 
 std::vector<double> shadows_ns(const SliceLoads& slice) {
   std::vector<Holder> holders;
-  for (const NodeLoad& load : slice.charged) holders.push_back(holder_of(load, slice));
-  std::vector<double> shadows(holders.size());
+  std::vector<double> shadows;
+  for (const NodeLoad& load : slice.charged) {
+    holders.push_back(holder_of(load, slice));
+    shadows.push_back(load.shared_ns);
+  }
   for (const NodeLoad& rival : slice.rivals) {
     Rivalry(slice, holders, rival).each_shadow([&](const Holder& holder, double shadow_ns) {
       double& most_ns = shadows[&holder - holders.data()];

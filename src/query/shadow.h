@@ -17,7 +17,8 @@ struct OpLoad {
   double delays_ns = 0;   // Further excess there, which the slices around this one lack.
   // What a run took beyond what is common, if the node is not clearly slow. It may be negative,
   double offset_ns = 0;
-  double uncharged_ns = 0;  // as may this: what its runs on the path took beyond that and the charge.
+  double uncharged_ns =
+      0;  // as may this: what its runs on the path took beyond that and the charge.
   // A run with the wait that follows it, where that is known.
   std::optional<double> with_wait_ns;
 };
@@ -28,7 +29,9 @@ struct NodeLoad {
   std::vector<OpLoad> ops;  // As `SliceLoads::ops`.
   double other_ns = 0;      // Its work in ops that are not listed.
   bool is_member = true;    // The barrier does not wait for all the work of one that is not.
-  // Of its charges: the part by which records show it to have led all others,
+  // Of its charges: the part that the median node has too, so that no mending removes it,
+  double shared_ns = 0;
+  // the part by which records show it to have led all others,
   double led_ns = 0;
   double tied_ns = 0;  // and the part for which they show that another came as late.
 };

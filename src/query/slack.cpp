@@ -51,18 +51,20 @@ std::vector<double> on_jobs_path_ns(std::span<const ComponentLoad> loads, double
 }  // namespace
 
 // Each other component still needs its own time, and its waits for a third that runs in sequence
-// with it, as far as that third's time is off the job's path. Those that hold the job up together are
-// quickened together. But a coupler follows whichever of them is last.
+// with it, as far as that third's time is off the job's path. Those that hold the job up together
+// are quickened together. But a coupler follows whichever of them is last.
 std::vector<double> component_gains_ns(std::span<const ComponentLoad> loads, double elapsed_ns) {
   const std::vector<double> on_path_ns = on_jobs_path_ns(loads, elapsed_ns);
   std::vector<double> gains_ns(loads.size());
   for (std::size_t mended = 0; mended < loads.size(); ++mended)
-    gains_ns[mended] = std::min({loads[mended].work_ns, on_path_ns[mended], most_held_up_ns(loads, elapsed_ns, mended)});
+    gains_ns[mended] = std::min(
+        {loads[mended].work_ns, on_path_ns[mended], most_held_up_ns(loads, elapsed_ns, mended)});
   for (std::size_t other = 0; other < loads.size(); ++other) {
     const auto lasting_ns = [&](std::size_t awaited) {
       const double wait_ns = loads[other].waits_ns[awaited];
       if (wait_ns < kInSequenceShare * loads[awaited].work_ns) return 0.0;
-      if (loads.size() > 2 && loads[other].has_head_start && loads[awaited].has_head_start) return 0.0;
+      if (loads.size() > 2 && loads[other].has_head_start && loads[awaited].has_head_start)
+        return 0.0;
       return loads[awaited].serves ? wait_ns : std::max(wait_ns - on_path_ns[awaited], 0.0);
     };
     double slack_ns = elapsed_ns - loads[other].own_ns;

@@ -253,7 +253,8 @@ void move_misplaced(const CauseShares& shares) {
 std::vector<Span> add_path(OpTables& tables, const Slices& slices, const CriticalPath& path,
                            std::span<const CriticalPath> beside, const LongWindows& long_windows) {
   for (auto& [hash, table] : tables) {
-    for (RunSums& sums : table.cells) sums = {sums.runs + sums.further_runs, sums.work_ns, sums.wait_ns, sums.surplus_ns};
+    for (RunSums& sums : table.cells)
+      sums = {sums.runs + sums.further_runs, sums.work_ns, sums.wait_ns, sums.surplus_ns};
   }
   std::vector<Span> spans(slices.size());
   std::vector<CauseShares> all_shares;
@@ -341,7 +342,8 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     Standing found{.unjudged_ops = unjudged};
     std::vector<OpVerdict> verdicts;
     for (const auto& [hash, table] : tables)
-      verdicts.push_back(judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found));
+      verdicts.push_back(
+          judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found));
     found.shadows_ns = sum_shadows_ns(paths[i], spans, verdicts, all_work_ns);
     // The charges leave that out already.
     for (const StandingExcess& part : found.drift_in_causes) {

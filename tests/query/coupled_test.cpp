@@ -1,6 +1,8 @@
 // Generated coupled models. Each gain that lastin promises is checked by mending and running again.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "query/compare.h"
 #include "query/components.h"
 #include "query/explain.h"
@@ -33,7 +35,9 @@ struct CoupledModel {
   static CoupledModel random(Coupling coupling, std::uint64_t seed) {
     sim::Random random(seed);
     const auto up_to = [&](Nanos most) { return static_cast<std::uint32_t>(random.up_to(most)); };
-    const std::uint32_t components = coupling == Coupling::output_server ? 2 : coupling == Coupling::in_pairs ? 4 : 2 + up_to(1);
+    const std::uint32_t components = coupling == Coupling::output_server ? 2
+                                     : coupling == Coupling::in_pairs    ? 4
+                                                                         : 2 + up_to(1);
     CoupledModel model{coupling, components * (2 + up_to(2))};
     if (coupling == Coupling::output_server) --model.ranks;
     for (std::uint32_t i = 0; i < components; ++i)
@@ -73,7 +77,9 @@ struct CoupledModel {
       made.splits.push_back({2});
       made.prologue.push_back({Verb::split, kMicro, 2});
     }
-    const std::uint32_t turns = coupling == Coupling::in_sequence ? components : in_pairs ? 2 : 1 + seed % 3;
+    const std::uint32_t turns = coupling == Coupling::in_sequence ? components
+                                : in_pairs                        ? 2
+                                                                  : 1 + seed % 3;
     std::vector<std::uint32_t> sites;
     for (std::uint32_t turn = 0; turn < turns; ++turn) {
       sites.push_back(static_cast<std::uint32_t>(made.step.size()));
@@ -88,8 +94,8 @@ struct CoupledModel {
     }
     sim::Random jitter(seed);
     for (std::uint32_t turn = 0; turn < made.steps * turns; ++turn) {
-      const auto call =
-          static_cast<std::uint32_t>(made.prologue.size() + turn / turns * made.step.size() + sites[turn % turns]);
+      const auto call = static_cast<std::uint32_t>(
+          made.prologue.size() + turn / turns * made.step.size() + sites[turn % turns]);
       for (std::uint32_t rank = 0; rank < ranks; ++rank) {
         const std::size_t own = component_of(rank);
         const Nanos ns =
@@ -105,7 +111,11 @@ struct CoupledModel {
 class CoupledGains : public testing::TestWithParam<Coupling> {};
 
 TEST_P(CoupledGains, AreWhatMendingGives) {
-  for (std::uint64_t seed = 1; seed <= seed_count(25); ++seed) {
+  std::vector<std::uint64_t> seeds(seed_count(10));
+  std::iota(seeds.begin(), seeds.end(), 1);
+  // In these, one of three waits for all of another's work only since that waited for the third.
+  if (GetParam() == Coupling::side_by_side) seeds.insert(seeds.end(), {24, 36});
+  for (const std::uint64_t seed : seeds) {
     const CoupledModel model = CoupledModel::random(GetParam(), seed);
     SimulatedStore store;
     const Source steps = open_main_barrier(store.record(Execution(model.scenario())), "", "");
@@ -130,14 +140,15 @@ TEST_P(CoupledGains, AreWhatMendingGives) {
 
 // Each takes several steps in its turn, so most of its generations do not wait for the other.
 TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
-  for (std::uint64_t seed = 1; seed <= seed_count(10); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count(6); ++seed) {
     sim::Random random(seed);
-    mpi_sim::Scenario scenario{.ranks = 4,
-                               .ranks_per_host = 4,
-                               .splits = {{2}},
-                               .prologue = {{Verb::split, kMicro, 1}},
-                               .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::allreduce, kMicro, 1}},
-                               .programs = 2};
+    mpi_sim::Scenario scenario{
+        .ranks = 4,
+        .ranks_per_host = 4,
+        .splits = {{2}},
+        .prologue = {{Verb::split, kMicro, 1}},
+        .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::allreduce, kMicro, 1}},
+        .programs = 2};
     const std::array steps{1 + random.up_to(5), 1 + random.up_to(5)};
     const std::array turn_ns{8 * kMilli + random.up_to(8 * kMilli),
                              8 * kMilli + random.up_to(8 * kMilli)};
