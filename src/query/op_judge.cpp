@@ -19,6 +19,7 @@ constexpr double kUnknownDeviation = 0.05;
 constexpr double kLeastSlowness = 0.004;
 // A delay on the edge between two slices is in both.
 constexpr std::size_t kFewestSlices = 4;
+constexpr double kNearlyAllSurplus = 0.95;
 constexpr double kLeastDrift = 0.1;
 // An op's early time is the least of its first slices, since caches are cold in the very first.
 constexpr std::size_t kEarlySlices = 2;
@@ -224,8 +225,9 @@ class OpJudge {
     const double surplus_ns = lower_median(surpluses_ns);
     all.excess_ns = all_runs * surplus_ns;
     if (!all.enough()) return sum;
-    // Slices in which it was healthy can have most of the runs.
-    sum.runs = std::min(sum.runs, beyond_ns / surplus_ns);
+    // Slices in which it was healthy can have most of the runs. But the sum is the less exact
+    // figure, since others' delays move a slice's median node.
+    if (beyond_ns < kNearlyAllSurplus * sum.runs * surplus_ns) sum.runs = beyond_ns / surplus_ns;
     sum.excess_ns = sum.runs * surplus_ns;
     return sum;
   }
