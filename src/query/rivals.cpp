@@ -1,6 +1,5 @@
 #include "query/rivals.h"
 
-#include <numeric>
 #include <set>
 
 #include "query/shadow.h"
@@ -10,7 +9,21 @@ namespace lastin::query {
 namespace {
 
 constexpr std::size_t kMostRivals = 16;
+constexpr std::size_t kMostCharged = 128;
 constexpr std::size_t kMostDelaysRead = 256;
+
+// The nodes with the highest scores above zero.
+std::vector<std::size_t> foremost(std::span<const double> scores, std::size_t most) {
+  std::vector<std::size_t> nodes;
+  for (std::size_t node = 0; node < scores.size(); ++node) {
+    if (scores[node] > 0) nodes.push_back(node);
+  }
+  most = std::min(most, nodes.size());
+  std::ranges::partial_sort(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(most),
+                            std::greater(), [&](std::size_t node) { return scores[node]; });
+  nodes.resize(most);
+  return nodes;
+}
 
 class RivalFinder {
  public:
@@ -40,14 +53,15 @@ class RivalFinder {
         delays_ns[node] += load.delays_ns;
       }
     }
+    for (const std::size_t node : foremost(charged_ns, kMostCharged))
+      loads.charged.push_back(node_load(slice, node));
     for (std::size_t node = 0; node < nodes_; ++node) {
-      if (charged_ns[node] > 0) loads.charged.push_back(node_load(slice, node));
       if (is_member(node)) busy_ns[node] = work_ns_[slice * nodes_ + node] - charged_ns[node];
     }
     if (loads.charged.empty()) return loads;
     std::set<std::size_t> rivals;
     for (const std::vector<double>* scores : {&hidden_ns, &delays_ns, &busy_ns})
-      add_foremost(*scores, rivals);
+      std::ranges::copy(foremost(*scores, kMostRivals), std::inserter(rivals, rivals.end()));
     for (const std::size_t node : rivals) loads.rivals.push_back(node_load(slice, node));
     if (loads.charged.size() > 1 && std::ranges::max(delays_ns) > 0)
       add_margins(slice, loads.charged);
@@ -57,16 +71,6 @@ class RivalFinder {
  private:
   [[nodiscard]] bool is_member(std::size_t node) const {
     return path_.source().log.info.members.contains(static_cast<NodeId>(node));
-  }
-
-  static void add_foremost(std::span<const double> scores, std::set<std::size_t>& to) {
-    std::vector<std::size_t> nodes(scores.size());
-    std::iota(nodes.begin(), nodes.end(), 0);
-    const auto end = nodes.begin() + std::min<std::ptrdiff_t>(std::ssize(nodes), kMostRivals);
-    std::ranges::partial_sort(nodes, end, std::greater(),
-                              [&](std::size_t node) { return scores[node]; });
-    std::copy_if(nodes.begin(), end, std::inserter(to, to.end()),
-                 [&](std::size_t node) { return scores[node] > 0; });
   }
 
   // The most that a run needed beyond what is common, in the slices before and after.

@@ -223,9 +223,12 @@ class Rivalry {
     }
     for (std::size_t i = 0; i < places_.size(); ++i) {
       Place& place = places_[i];
+      // A rival with less to do has time to spare for them.
+      const double left_ns =
+          std::max(delays_ns + std::min(place.beside_ns, 0.0) / place.holder->share, 0.0);
       const double part_ns =
-          i < hiding ? room_ns(place) * delays_ns / std::max(all_room_ns, delays_ns) : 0;
-      place.closed_ns += std::max(part_ns, std::min(delays_ns, place.holder->load->tied_ns));
+          i < hiding ? room_ns(place) * left_ns / std::max(all_room_ns, delays_ns) : 0;
+      place.closed_ns += std::max(part_ns, std::min(left_ns, place.holder->load->tied_ns));
     }
   }
 

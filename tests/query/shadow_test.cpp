@@ -18,5 +18,24 @@ TEST(Shadows, OfANodeOutsideTheBarrierAreThoseOfAMember) {
   }
 }
 
+// In one of 100 steps each, nodes 0 and 1 lose 300. Node 2 loses 299 off the path.
+TEST(Shadows, OfAHiddenDelayFallWhereTheMarginWasSmall) {
+  const NodeLoad tied{.node = 0, .ops = {{100, 1, 300}}, .led_ns = 1, .tied_ns = 299};
+  const NodeLoad alone{.node = 1, .ops = {{100, 1, 300}}, .led_ns = 300};
+  const SliceLoads slice{.ops = {{10, 100}},
+                         .generations = 100,
+                         .charged = {tied, alone},
+                         .rivals = {{2, {{.runs = 100, .delays_ns = 299}}}}};
+  EXPECT_THAT(shadows_ns(slice), testing::ElementsAre(299, 0));
+}
+
+TEST(Shadows, AreNotCastByDelaysForWhichTheRivalHadTime) {
+  const SliceLoads slice{.ops = {{10, 100}, {1, 0}},
+                         .generations = 100,
+                         .charged = {{0, {{100, 1, 300}, {}}}},
+                         .rivals = {{1, {{}, {.runs = 100, .delays_ns = 200}}}}};
+  EXPECT_THAT(shadows_ns(slice), testing::ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace lastin::query
