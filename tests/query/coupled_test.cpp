@@ -147,7 +147,7 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
         .ranks_per_host = 4,
         .splits = {{2}},
         .prologue = {{Verb::split, kMicro, 1}},
-        .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::allreduce, kMicro, 1}},
+        .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::any, kMicro}, {Verb::allreduce, kMicro, 1}},
         .programs = 2};
     const std::array steps{1 + random.up_to(5), 1 + random.up_to(5)};
     const std::array turn_ns{8 * kMilli + random.up_to(8 * kMilli),
@@ -155,11 +155,11 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
     for (std::uint32_t turn = 0; turn < 200; ++turn) {
       const std::uint32_t own = turn % 2;
       scenario.order.push_back(0);
-      for (Nanos step = 0; step < steps[own]; ++step) {
-        scenario.order.push_back(1);
+      for (Nanos half = 0; half < 2 * steps[own]; ++half) {
+        scenario.order.push_back(1 + half % 2);
         for (const std::uint32_t rank : {2 * own, 2 * own + 1}) {
           scenario.uneven_ns[{scenario.order.size(), rank}] =
-              turn_ns[own] / steps[own] + random.up_to(20 * kMicro);
+              turn_ns[own] / steps[own] / 2 + random.up_to(20 * kMicro);
         }
       }
     }
@@ -169,8 +169,7 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
     const std::vector<Json> rows = profile_by_component(any, {}).items;
     ASSERT_EQ(rows.size(), 2U) << "seed " << seed;
     for (const Json& row : rows) {
-      EXPECT_TRUE(is_gain(row["gain_ns"], whole_ns,
-                          whole_ns - 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1]))
+      EXPECT_NEAR(row["gain_ns"], 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1], whole_ns / 25)
           << "seed " << seed << ", ranks " << row["ranks"];
     }
   }
