@@ -16,10 +16,10 @@ A miss is off by over a fifth and by over 2% of the run, or 3% on real ranks. Th
 | --- | --- | --- | --- |
 | One sum for each node | 68 | 16 | 2 |
 | Op by op, as if every op ended in a barrier | 10 | 4 | 13 |
-| With the third rule | 8 | 5 | 4 |
+| With the third rule | 7 | 5 | 4 |
 | Also counting differences that are too small to call a node slow (chosen) | 2 | 1 | 4 |
 
-Five of the 8 came from a wrong guess of the model's steps, which the test now marks. The last row matters since unequal tiles widen an op's spread, and then a rival is not clearly slow.
+Five of the 7 came from a wrong guess of the model's steps, which the test now marks. The last row matters since unequal tiles widen an op's spread, and then a rival is not clearly slow.
 
 **What failed.** Crediting a node with its usual excess on the path that was not charged counted twice where two take turns, and 21 gains of equally slow ranks rose. A rival's late start of an op was first added to its shadow,
 though that had been counted in the earlier op, and 26 gains fell too low. It now only says where the excess that is left over goes.

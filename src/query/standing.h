@@ -24,9 +24,10 @@ struct StandingExcess {
   // For drift: what a run took at first, and when it was last seen to be slower.
   double early_ns = 0;
   double late_ns = 0;
-  bool ended = false;         // By the end it took as long as at first again.
-  std::vector<Spell> spells;  // The parts of `span` in which it showed.
-  double caused_ns = 0;       // Further drift, which generations have as causes of all nodes.
+  bool ended = false;               // By the end it took as long as at first again.
+  std::vector<Spell> spells;        // The parts of `span` in which it showed.
+  double caused_ns = 0;             // Further drift, which generations have as causes of all nodes.
+  std::vector<Spell> cause_spells;  // In place of `spells`, if it is a sum of causes.
 };
 
 struct Standing {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "query/grid.h"
 #include "query/path_rows.h"
 
 namespace lastin::query {
@@ -93,6 +94,33 @@ Span in_proportion(Span part, Span whole, Span to) {
   };
   return {to.from + static_cast<std::uint64_t>(place(part.from)),
           to.from + static_cast<std::uint64_t>(std::ceil(place(part.end)))};
+}
+
+double covered_share(std::span<const Charge> charges, Span span) {
+  constexpr std::uint64_t kParts = 128;
+  if (span.empty()) return 0;
+  const Grid grid(span, kParts);
+  std::vector<double> rates_ns(grid.size());  // In a generation.
+  double mean_ns = 0;
+  for (const Charge& charge : charges) {
+    const StandingExcess& excess = charge.excess;
+    std::vector<Spell> spells = excess.spells.empty() ? excess.cause_spells : excess.spells;
+    if (spells.empty()) spells = {{excess.span, excess.excess_ns}};
+    for (const Spell& spell : spells) {
+      const Span at = in_proportion(spell.span, charge.barrier->span, span);
+      for (std::size_t i = 0; i < grid.size() && !at.empty(); ++i) {
+        const double part_ns = spell.excess_ns *
+                               static_cast<double>(at.within(grid.part(i)).size()) /
+                               static_cast<double>(at.size());
+        rates_ns[i] += part_ns / static_cast<double>(grid.part(i).size());
+        mean_ns += part_ns / static_cast<double>(span.size());
+      }
+    }
+  }
+  std::uint64_t covered = 0;
+  for (std::size_t i = 0; i < grid.size(); ++i)
+    covered += 4 * rates_ns[i] >= mean_ns ? grid.part(i).size() : 0;
+  return static_cast<double>(covered) / static_cast<double>(span.size());
 }
 
 std::vector<Charge> standing_charges(std::vector<BarrierSums>& barriers, Standing& of_nodes,

@@ -18,6 +18,9 @@ struct Charge {
   CauseKind kind = CauseKind::op;
 };
 
+// The part of the span, from 0 to 1, in which the charges came to a quarter of their mean or more.
+double covered_share(std::span<const Charge> charges, Span span);
+
 // The part of `to` that is as `part` is of `whole`: steps in place of generations.
 Span in_proportion(Span part, Span whole, Span to);
 

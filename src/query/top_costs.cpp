@@ -45,6 +45,7 @@ struct Cost {
   bool usual = false;                   // Those two are most of it.
   std::optional<StandingExcess> drift;  // If that is the largest part.
   Nanos drift_in_causes_ns = 0;
+  bool in_spells = false;  // Most steps have little of its standing excess.
   Nanos shadow_ns = 0;
   Nanos all_standing_ns = 0;
 
@@ -96,12 +97,17 @@ bool is_trifle(const Cost& cost) {
   return std::max(cost.lost_ns, cost.all_standing_ns) < cost.total_ns / kTriflePart;
 }
 
+// Larger delays can keep a node that is always slow off the path for most of the time.
+bool is_steady(const Cost& cost) {
+  return !cost.in_spells || 2 * cost.all_standing_ns > cost.lost_ns;
+}
+
 // A node that is always slow is often hidden in the jitter, and then has a standing excess too:
 // with that, a quarter of the steps is enough. A short spell counts as one-off.
 std::string_view pattern(const Cost& cost) {
   const Blame& blame = cost.blame;
   const std::uint64_t saved = cost.saved;
-  const std::uint64_t quarters = cost.standing_ns > cost.lost_ns / 8 ? 1 : 3;
+  const std::uint64_t quarters = cost.standing_ns > cost.lost_ns / 8 && is_steady(cost) ? 1 : 3;
   const std::uint64_t spread = blame.last - blame.first + 1;
   if (blame.steps >= kFewestForAlways && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
     return "always";
@@ -112,7 +118,8 @@ std::string_view pattern(const Cost& cost) {
 std::string_view usual_pattern(const Cost& cost) {
   if (cost.drift_ns > cost.standing_ns) return cost.drift ? "drift" : "recurring";
   if (cost.steps <= 1) return "one-off";
-  const bool throughout = 2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved;
+  const bool throughout =
+      2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved && is_steady(cost);
   return throughout && cost.saved >= kFewestForAlways && !is_trifle(cost) ? "always" : "recurring";
 }
 
@@ -181,6 +188,22 @@ std::map<Who, Culprit> main_causes(const CriticalPath& path, const Tallies& tall
   return mains;
 }
 
+// The excess of each one's causes in ops, by the path's windows, as a part of `steps`.
+std::map<Who, std::vector<Spell>> spells_of_causes(const CriticalPath& path, Span steps, By by) {
+  std::map<Who, std::vector<Spell>> spells;
+  path.each_window([&](const TotalsWindow& window) {
+    const Generation first = window.path->first;
+    const Span span = in_proportion({first, first + window.path->generations}, path.span(), steps);
+    for (const PathTotals& row : window.path->rows) {
+      if (row.caused_ns <= 0 || window.path->kinds[row.op] != PathKind::op) continue;
+      spells[by == By::op ? who_is(CauseKind::op, window.ops[row.op])
+                          : who_is(path.source(), row.node, by)]
+          .push_back({span, static_cast<double>(row.caused_ns)});
+    }
+  });
+  return spells;
+}
+
 struct FurtherCharges {
   std::map<Who, std::vector<Charge>> charged;
   Nanos uncharged_ns = 0;  // How much of them is charged to no node, and in no step's causes.
@@ -197,6 +220,7 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
   const SpanSums sum = path.sums(Detail::without_chains);
   const std::map<Who, Culprit> mains =
       by == By::op ? std::map<Who, Culprit>() : main_causes(path, sum.tallies, by);
+  std::map<Who, std::vector<Spell>> spells = spells_of_causes(path, steps.span, by);
   // A step is dropped with any of its generations, and the others must not count in saved steps.
   const double kept =
       steps.steps.dropped == 0
@@ -215,6 +239,7 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
           kept * static_cast<double>(blame.steps),
           in_proportion({blame.first, blame.last + 1}, span, steps.span)},
          worst.kind});
+    charged[who].back().excess.cause_spells = std::move(spells[who]);
   }
   const Tallies known = sum_span(*steps.source, steps.span, Detail::without_chains).tallies;
   Nanos rest_ns = uncharged_ns(sum.tallies) - uncharged_ns(known);
@@ -277,6 +302,7 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   const Nanos sum_ns = std::max<Nanos>(std::llround(all_ns) - known_ns, 0);
   cost.drift_ns = std::min<Nanos>(std::llround(drift_ns), sum_ns);
   cost.standing_ns = sum_ns - cost.drift_ns;
+  cost.in_spells = covered_share(charges, barrier->span) < 0.5;
   cost.usual = sum_ns > cost.lost_ns;
   cost.lost_ns = add_times(cost.lost_ns, sum_ns);
   if (!cost.usual) {

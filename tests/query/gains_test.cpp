@@ -170,7 +170,7 @@ INSTANTIATE_TEST_SUITE_P(All, UnevenRanks,
                                          Imbalance::rivals));
 
 // Steps of 5 ms, of which rank 2 needs `slow_ns` more in those for which `is_slow`.
-Ranking with_slow_steps(std::uint32_t steps, Nanos slow_ns, By by, auto is_slow) {
+mpi_sim::Execution with_slow_steps(std::uint32_t steps, Nanos slow_ns, auto is_slow) {
   mpi_sim::Scenario scenario{.ranks = 4,
                              .ranks_per_host = 4,
                              .step = {{Verb::sendrecv, 4 * kMilli}, {Verb::allreduce, kMilli}},
@@ -180,15 +180,32 @@ Ranking with_slow_steps(std::uint32_t steps, Nanos slow_ns, By by, auto is_slow)
     scenario.marks.insert({2 * step, {step + 1}});
     if (is_slow(step)) scenario.uneven_ns[{2 * step, 2}] = slow_ns;
   }
-  SimulatedStore store;
-  const Source source = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
-  return top({&source, 1}, {.by = by});
+  return mpi_sim::Execution(scenario);
 }
 
 TEST(AllStanding, IsNoMoreThanTheWorkBeyondThePeers) {
-  const Ranking ranking =
-      with_slow_steps(900, 25 * kMilli, By::node, [](std::uint32_t step) { return step >= 650; });
+  const auto is_slow = [](std::uint32_t step) { return step >= 650; };
+  SimulatedStore store;
+  const Source steps =
+      open_main_barrier(store.record(with_slow_steps(900, 25 * kMilli, is_slow)), "", "");
+  const Ranking ranking = top({&steps, 1}, {.by = By::node});
   EXPECT_NEAR(figure_of(ranking, 2, "all_standing_ns"), 250 * 25e6, 0.2e9);
+}
+
+TEST(SlowSpells, AreAlwaysOnlyIfTheyFillMostSteps) {
+  for (const std::uint32_t length : {100, 250, 900}) {
+    const auto is_slow = [&](std::uint32_t step) {
+      return step - 50 < length || step - (1950 - length) < length;
+    };
+    SimulatedStore store;
+    const Source steps =
+        open_main_barrier(store.record(with_slow_steps(2000, 3 * kMilli, is_slow)), "", "");
+    for (const By by : {By::node, By::host, By::op}) {
+      EXPECT_EQ(top({&steps, 1}, {.by = by}).items.at(0)["pattern"],
+                length > 500 ? "always" : "recurring")
+          << "spells of " << length << ", by " << int{raw(by)};
+    }
+  }
 }
 
 }  // namespace
