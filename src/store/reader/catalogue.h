@@ -15,7 +15,7 @@ struct Catalogue {
   std::map<LogId, Quorum> logs;
   std::set<Slot> damaged_hosts;  // Where the row with the run's hosts is.
   std::string doubt;             // Empty if nothing that has been saved can be missing.
-  bool may_lack_runs = false;    // Of more than three, those that are away may have saved one.
+  bool may_lack_runs = false;    // Collectors that are away, or a job's folder, may hide one.
 };
 
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up
