@@ -169,7 +169,8 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
     const std::vector<Json> rows = profile_by_component(any, {}).items;
     ASSERT_EQ(rows.size(), 2U) << "seed " << seed;
     for (const Json& row : rows) {
-      EXPECT_NEAR(row["gain_ns"], 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1], whole_ns / 25)
+      EXPECT_NEAR(row["gain_ns"], 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1],
+                  0.04 * static_cast<double>(whole_ns))
           << "seed " << seed << ", ranks " << row["ranks"];
     }
   }
