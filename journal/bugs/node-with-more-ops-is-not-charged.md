@@ -7,9 +7,10 @@ Repeated 3 of 3 times. The control, four tiles of twice the length, is charged 5
 
 **Cause,** as read from the code of that commit: `slowness_ns` (src/query/op_judge.cpp:233) and the imbalance compare only the mean length of a run, never the number of runs. `MoreRuns` is used only for MPI steps (src/query/top_costs.cpp:373). The manual's limits of the method do not list this.
 
-**Fix.** Such a node's runs are restated as fewer and longer ones, and it is then judged as any slow node is (`src/query/further_runs.h`). That goes only as far as it is busier than the median node in all,
+**Fix.** Such a node's runs are restated as fewer and longer ones, and it is then judged as any slow node is (`src/query/further_runs.h`). That goes only as far as fewer runs of other ops do not make up for them,
 and as its workers need further rounds. The model now reads 5.4 s of 10.9.
 
+The limit was first its surplus in all ops. A model testing that found a healthy op charged with what the node lost in another.
 It is not done under MPI, where components that share code, and ranks that leave calls out, differ in their runs for other reasons.
 
 **Cost.** None.

@@ -328,13 +328,15 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     note_if_long(long_windows, slices, nodes, window);
   });
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
-  for (auto& [hash, table] : tables) note_surplus(table, nodes);
+  std::vector<OpTable*> all_tables;
+  for (auto& [hash, table] : tables) {
+    note_surplus(table, nodes);
+    all_tables.push_back(&table);
+  }
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
-    if (!paths[i].source().run->mpi) {
-      for (auto& [hash, table] : tables) fold_further_runs(table, spans, all_work_ns);
-    }
+    if (!paths[i].source().run->mpi) fold_further_runs(all_tables, spans, all_work_ns);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)

@@ -9,55 +9,72 @@ constexpr std::size_t kTiledSlices = 5;
 constexpr float kStepsInSlice = 50;
 constexpr float kTileNs = 2.5e6;
 
-struct TiledNode {
-  int tiles = 4;  // In a step.
+// A node's runs of one op in a step.
+struct Tiles {
+  int count = 0;
   float tile_ns = kTileNs;
-  float other_ns = 0;  // Its work in other ops in a step.
 };
 
-// Node 0 is always on the path. Returns its standing excess in a step.
-double charged_in_step_ns(const std::vector<TiledNode>& nodes, int workers) {
-  OpTable table{.op = Label("tile")};
+// Node 0 has the `own` tiles of each op, and is always on the path. Two more nodes have `peers`.
+// Returns its standing excess in each op, as tiles in a step.
+std::vector<double> charged_tiles(const std::vector<Tiles>& own, const std::vector<Tiles>& peers,
+                                  int workers = 1) {
+  std::vector<OpTable> tables(own.size());
   std::vector<Span> spans;
   std::vector<double> work_ns;
   for (std::uint64_t slice = 0; slice < kTiledSlices; ++slice) {
     spans.push_back({Generation{50 * slice}, Generation{50 * slice + 50}});
-    for (const TiledNode& node : nodes) {
-      const float runs = kStepsInSlice * static_cast<float>(node.tiles);
-      const int rounds = &node == nodes.data() ? (node.tiles + workers - 1) / workers : 0;
-      const float path_runs = kStepsInSlice * static_cast<float>(rounds);
-      table.cells.push_back({.runs = runs,
-                             .work_ns = runs * node.tile_ns,
-                             .path_runs = path_runs,
-                             .path_ns = path_runs * node.tile_ns});
-      work_ns.push_back(runs * node.tile_ns + kStepsInSlice * node.other_ns);
+    for (const std::vector<Tiles>* node : {&own, &peers, &peers}) {
+      double& all_ns = work_ns.emplace_back();
+      for (std::size_t op = 0; op < own.size(); ++op) {
+        const auto [count, tile_ns] = (*node)[op];
+        const float runs = kStepsInSlice * static_cast<float>(count);
+        const int rounds = node == &own ? (count + workers - 1) / workers : 0;
+        const float path_runs = kStepsInSlice * static_cast<float>(rounds);
+        tables[op].cells.push_back({.runs = runs,
+                                    .work_ns = runs * tile_ns,
+                                    .path_runs = path_runs,
+                                    .path_ns = path_runs * tile_ns});
+        all_ns += runs * tile_ns;
+      }
     }
   }
-  fold_further_runs(table, spans, work_ns);
-  Standing standing;
-  judge_op(table, {.spans = spans, .shares = std::vector<double>(kTiledSlices, 1)}, standing);
-  double charged_ns = 0;
-  for (const StandingExcess& excess : standing.excesses) charged_ns += excess.excess_ns;
-  return charged_ns / kTiledSlices / kStepsInSlice;
+  std::vector<OpTable*> on_path;
+  for (std::size_t op = 0; op < own.size(); ++op) {
+    if (own[op].count > 0) on_path.push_back(&tables[op]);
+  }
+  fold_further_runs(on_path, spans, work_ns);
+  std::vector<double> charged;
+  for (const OpTable& table : tables) {
+    Standing standing;
+    judge_op(table, {.spans = spans, .shares = std::vector<double>(kTiledSlices, 1)}, standing);
+    double excess_ns = 0;
+    for (const StandingExcess& excess : standing.excesses) excess_ns += excess.excess_ns;
+    charged.push_back(std::round(100 * excess_ns / kTiledSlices / kStepsInSlice / kTileNs) / 100);
+  }
+  return charged;
 }
 
 TEST(FurtherRuns, CostTheRoundsThatTheWorkersNeedForThem) {
   for (const int workers : {1, 2, 4, 8}) {
-    for (const int peers_tiles : {1, 2, 4, 8}) {
-      for (const int tiles : {peers_tiles, 2 * peers_tiles, 4 * peers_tiles}) {
-        const int rounds = (tiles + workers - 1) / workers - (peers_tiles + workers - 1) / workers;
-        EXPECT_NEAR(charged_in_step_ns({{tiles}, {peers_tiles}, {peers_tiles}}, workers),
-                    kTileNs * static_cast<float>(rounds), 1e3)
-            << tiles << " tiles for " << peers_tiles << ", on " << workers << " workers";
+    for (const int peers : {1, 2, 4, 8}) {
+      for (const int own : {peers, 2 * peers, 4 * peers}) {
+        const int rounds = (own + workers - 1) / workers - (peers + workers - 1) / workers;
+        EXPECT_THAT(charged_tiles({{own}}, {{peers}}, workers), testing::ElementsAre(rounds))
+            << own << " tiles for " << peers << ", on " << workers << " workers";
       }
     }
   }
 }
 
-TEST(FurtherRuns, CostNothingIfTheNodeIsNoBusier) {
-  EXPECT_EQ(charged_in_step_ns({{8, kTileNs / 2}, {}, {}}, 1), 0);
-  const TiledNode mixed{4, kTileNs, 4 * kTileNs};
-  EXPECT_EQ(charged_in_step_ns({{8}, mixed, mixed}, 1), 0);
+TEST(FurtherRuns, CostOnlyWhatOtherOpsDoNotMakeUpFor) {
+  using testing::ElementsAre;
+  EXPECT_THAT(charged_tiles({{8, kTileNs / 2}}, {{4}}), ElementsAre(0));
+  EXPECT_THAT(charged_tiles({{8}, {0}}, {{4}, {4}}), ElementsAre(0, 0));
+  EXPECT_THAT(charged_tiles({{6}, {6}, {2}}, {{4}, {4}, {4}}), ElementsAre(1, 1, 0));
+  // Neither its slowness in a third op counts for them, nor an op that it alone runs.
+  EXPECT_THAT(charged_tiles({{6}, {1}, {1, 4 * kTileNs}, {3}}, {{3}, {4}, {1}, {0}}),
+              ElementsAre(0, 0, 3, 0));
 }
 
 }  // namespace
