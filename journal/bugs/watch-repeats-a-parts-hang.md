@@ -1,9 +1,11 @@
-# watch-repeats-a-parts-hang
+# `watch` told of a part's hang again after each restart of an agent
 
-Open. Found by a model testing the fixes after 535f446.
+Fixed. Found by a model testing 44e8e77.
 
-**How it showed.** A part of a job on several hosts hung. After each kill of an agent, `status` had no hang for a second, and `watch` told of it anew.
+**How it showed.** For about a second after an agent was killed, `status` had no hang. `watch` then told it anew.
 
-**Cause.** As read from the code: once the agents have met anew, the first tells an empty stall before the others have found their still ranks again. `RunWatch::new_hang` then forgets the hang.
+**Cause.** Until the agents had met again, the first took the hang back if any of its ranks made a call, though those were of the healthy part. And `watch` forgot a hang as soon as a look had none.
 
-**Test.** `test_an_agents_restart_makes_no_news_of_a_parts_hang` in `tests/e2e/known/test_hung_parts.py`, which is expected to fail.
+**Fix.** The first agent does so only for ranks that had stood still, or once it has been alone for 3 s. To `watch`, a hang that dates from before its latest look at one is the same.
+
+**Test.** `Hang.OfAPartIsNotTakenBackWhicheverAgentIsRestarted` and `HangNews.AHangThatIsFoundAgainIsNotToldAgain` in `tests/query/hang_test.cpp`.

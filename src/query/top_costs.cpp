@@ -3,12 +3,11 @@
 #include <cmath>
 #include <map>
 
+#include "query/charged_once.h"
 #include "query/coupling.h"
 #include "query/host_steps.h"
 #include "query/lead_in.h"
 #include "query/more_runs.h"
-#include "query/repeats.h"
-#include "query/side_by_side.h"
 #include "query/standing_charges.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
@@ -48,6 +47,7 @@ struct Cost {
   bool in_spells = false;  // Most steps have little of its standing excess.
   Nanos shadow_ns = 0;
   Nanos all_standing_ns = 0;
+  Span also_in;  // Where a lesser standing excess or drift lay, beside the causes of `blame`.
 
   [[nodiscard]] Nanos gain_ns() const { return std::max<Nanos>(lost_ns - shadow_ns, 0); }
 };
@@ -112,7 +112,7 @@ std::string_view pattern(const Cost& cost) {
   if (blame.steps >= kFewestForAlways && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
     return "always";
   const bool one_spell = spread <= 2 * blame.steps && 10 * blame.steps <= saved;
-  return blame.steps == 1 || one_spell ? "one-off" : "recurring";
+  return cost.also_in.empty() && (blame.steps == 1 || one_spell) ? "one-off" : "recurring";
 }
 
 std::string_view usual_pattern(const Cost& cost) {
@@ -141,6 +141,7 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
     row["source"] = text_or_null(who.source);
   }
   const Blame& blame = cost.blame;
+  const Span steps = cost.also_in.with({blame.first, blame.last + 1});
   Json worst = {{"generation", blame.worst_at}};
   worst.update(culprit_json(blame.worst));
   if (cost.drift) {
@@ -155,8 +156,8 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
               {"of_steps", cost.saved},
               {"share", std::min(share, 1.0)},
               {"pattern", cost.usual ? usual_pattern(cost) : pattern(cost)},
-              {"first", blame.first},
-              {"last", blame.last},
+              {"first", steps.from},
+              {"last", steps.last()},
               {"worst", std::move(worst)},
               {"usual", cost.usual},
               {"standing_ns", cost.standing_ns},
@@ -287,6 +288,26 @@ void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
   }
 }
 
+// A row that is mostly causes counts the steps of the rest of its cost too, unless that is a
+// trifle.
+void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
+  constexpr Nanos kTriflePart = 25;
+  const Nanos trifle_ns = cost.lost_ns / kTriflePart;
+  if (cost.standing_ns + cost.drift_ns <= trifle_ns) return;
+  std::map<std::uint64_t, double> runs;  // By op.
+  for (const auto& [barrier, excess, kind] : charges) {
+    const bool is_of_causes = excess.spells.empty() && !excess.drift;
+    const Span span = excess.span.within(barrier->span);
+    if (barrier->source != cost.source || span.empty() ||
+        (is_of_causes && excess.excess_ns <= static_cast<double>(known_ns + trifle_ns)))
+      continue;
+    cost.also_in = cost.also_in.with(span);
+    const auto steps = static_cast<std::uint64_t>(runs[excess.op.hash()] += excess.runs);
+    cost.steps = std::max(cost.steps, std::min({steps, cost.also_in.size(), cost.saved}));
+  }
+  if (cost.steps == cost.blame.steps) cost.also_in = {};
+}
+
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   const auto& [barrier, largest, kind] = *std::ranges::max_element(
@@ -307,7 +328,7 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   cost.lost_ns = add_times(cost.lost_ns, sum_ns);
   if (!cost.usual) {
     cost.blame.excess_ns = add_times(cost.blame.excess_ns, sum_ns);
-    return;
+    return count_steps_of_rest(cost, charges, known_ns);
   }
   if (largest.drift && !largest.ended && cost.drift_ns > cost.standing_ns) cost.drift = largest;
   const Span span = largest.span.within(barrier->span);
@@ -379,39 +400,80 @@ Json add_all_standing(const Standing& standing, std::map<Who, Cost>& costs) {
           {"excess_ns", std::llround(sum.largest->excess_ns / sum.largest->runs)}};
 }
 
-// Fills in all of `result` but its rows and its pace.
-std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& options,
-                             Ranking& result) {
-  std::vector<Span> spans;
-  std::vector<BarrierSums> barriers;
+// The causes of one barrier.
+struct Caused {
+  std::map<Who, Blame> blames;
+  Nanos uncharged_ns = 0;
+
+  void add(const Source& source, Generation at, std::span<const Culprit> culprits, By by) {
+    for (const Culprit& one : culprits) {
+      const bool charged = is_charged_to_node(one.kind, one.scope);
+      if (!charged) uncharged_ns = add_times(uncharged_ns, one.excess_ns);
+      if (!charged && by != By::op) continue;
+      Blame& blame = blames[by == By::op ? who_is(one.kind, one.op) : who_is(source, one.node, by)];
+      const bool counted = blame.steps > 0 && blame.last == at;
+      blame.merge({1, one.excess_ns, one, at, at, at});
+      blame.steps -= counted ? 1 : 0;
+    }
+  }
+};
+
+// The costs of the causes alone. Fills in `barriers`, and the doubt and uncharged time of `result`.
+std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOptions& options,
+                                    std::vector<BarrierSums>& barriers, Ranking& result) {
   std::map<Who, Cost> costs;
+  if (sources.empty()) return costs;
   const std::vector<Window> windows = resolve_all(sources, options.range);
-  for (const Source& source : sources) {
-    const Window& window = windows[&source - sources.data()];
-    if (result.doubt.empty()) result.doubt = window.doubt;
-    const SpanSums sum = sum_span(source, window.settled, Detail::without_chains);
-    spans.push_back(window.settled);
-    barriers.push_back({&source, window.settled, sum.steps});
-    result.uncharged_ns = add_times(result.uncharged_ns, uncharged_ns(sum.tallies));
-    for (const auto& [who, blame] : blames(source, window.settled, sum.tallies, options.by)) {
+  const std::size_t main = main_barrier(windows);
+  std::vector<Caused> caused(sources.size());
+  bool others_have_causes = false;
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    const Source& source = sources[i];
+    const Span span = windows[i].settled;
+    if (result.doubt.empty()) result.doubt = windows[i].doubt;
+    const SpanSums sum = sum_span(source, span, Detail::without_chains);
+    barriers.push_back({&source, span, sum.steps});
+    if (i == main) {
+      caused[i] = {blames(source, span, sum.tallies, options.by), uncharged_ns(sum.tallies)};
+    } else if (!others_have_causes) {
+      others_have_causes =
+          has_causes(sum_span(source, resolve(source, {}).settled, Detail::without_chains).tallies);
+    }
+  }
+  if (others_have_causes) {
+    caused[main] = {};
+    charge_once(sources, options.range,
+                [&](std::size_t i, Generation at, std::span<const Culprit> culprits) {
+                  caused[i].add(sources[i], at, culprits, options.by);
+                });
+  }
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    result.uncharged_ns = add_times(result.uncharged_ns, caused[i].uncharged_ns);
+    for (const auto& [who, blame] : caused[i].blames) {
       Cost& cost = costs[who];
       if (cost.source == nullptr || blame.excess_ns > cost.blame.excess_ns) {
-        cost = {cost.lost_ns, cost.steps, &source, blame, sum.steps.saved, sum.steps.total_ns};
+        // A range can hold a part of another barrier's generation, and none of its whole ones.
+        const Cell& steps = barriers[i].steps;
+        cost = {cost.lost_ns,
+                cost.steps,
+                &sources[i],
+                blame,
+                std::max(steps.saved, blame.steps),
+                (steps.saved < blame.steps ? barriers[main].steps : steps).total_ns};
       }
       cost.lost_ns = add_times(cost.lost_ns, blame.excess_ns);
       cost.steps += blame.steps;
     }
   }
-  const auto discount = [&](const Culprit& repeat) {
-    const bool charged = is_charged_to_node(repeat.kind, repeat.scope);
-    if (!charged) result.uncharged_ns = add_times(result.uncharged_ns, -repeat.excess_ns);
-    if (!charged && options.by != By::op) return;
-    Cost& cost = costs.at(options.by == By::op ? who_is(repeat.kind, repeat.op)
-                                               : who_is(sources[0], repeat.node, options.by));
-    cost.lost_ns = add_times(cost.lost_ns, -repeat.excess_ns);
-  };
-  find_repeats(sources, spans, discount);
-  find_side_by_side(sources, spans, discount);
+  for (auto& [who, cost] : costs) cost.steps = std::min(cost.steps, cost.saved);
+  return costs;
+}
+
+// Fills in all of `result` but its rows and its pace.
+std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& options,
+                             Ranking& result) {
+  std::vector<BarrierSums> barriers;
+  std::map<Who, Cost> costs = costs_of_causes(sources, options, barriers, result);
   const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
   std::vector<Charge> standing;
   Standing of_nodes;
@@ -480,6 +542,7 @@ Cost restated(Cost cost, const ComponentTimes& home, const Source& steps, Span s
   for (Generation* one : {&cost.blame.worst_at, &cost.blame.first, &cost.blame.last})
     *one = step_of(*one);
   const Cell all = sum_span(steps, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
+  cost.also_in = {};
   cost.source = &steps;
   cost.saved = all.saved;
   cost.total_ns = all.total_ns;
