@@ -2,14 +2,13 @@
 
 # These judge time, on eight cores of their own.
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
-          mpi_slow_link mpi_waits own_threads known_links known_ops known_paths known_rankings
-          known_steps)
+          mpi_slow_link mpi_waits own_threads known_links known_ops known_paths known_steps)
 # Or, but for their fault tests, on two more than their jobs keep busy.
 set(cores_of_mpi_accounts 6)
 set(cores_of_mpi_grown_calls 4)
 set(cores_of_mpi_states 6)
 set(cores_of_own_threads 4)
-foreach(topic links ops rankings steps)
+foreach(topic links ops steps)
   set(cores_of_known_${topic} 5)
 endforeach()
 set(cores_of_known_paths 4)
@@ -29,7 +28,6 @@ set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)
 set(parts_of_mpi_states 2)
 set(parts_of_mpi_waits 2)
-set(parts_of_known_rankings 2)
 
 # add_pytest(NAME FILE [OPTION of lastin_queue...]). Debian's interpreter is named because it is the
 # one that sees Debian's pytest.

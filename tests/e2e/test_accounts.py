@@ -118,6 +118,14 @@ def test_two_delays_on_one_path_are_both_charged_once(lastin):
     assert costs(lastin, "node") == pytest.approx({2: 600 * MS, 3: 580 * MS}, rel=0.02)
 
 
+def test_a_node_has_no_gain_if_another_was_as_late_in_that_step(lastin):
+    simulate(lastin, 16, 400, 50, ("mix", 7, 142, 200_000), *(
+        ("mix", pair + offset, 30 + 15 * pair, us) for pair in range(7)
+        for offset, us in ((0, 300_000), (8, 299_000))))
+    gains = {row["node"]: row["gain_ns"] for row in lastin.json("top", "--by", "node")}
+    assert gains == pytest.approx({**dict.fromkeys(range(7), MS), 7: 200 * MS}, abs=15 * MS)
+
+
 def test_a_node_with_another_close_behind_it_does_not_rank_first(lastin):
     simulate(lastin, 16, 400, 50, ("advect", 2, [0, 399], 3000), ("advect", 9, [0, 399], 2700),
              ("advect", 5, 200, 300_000))

@@ -140,6 +140,7 @@ TEST_P(CoupledGains, AreWhatMendingGives) {
 
 // Each takes several steps in its turn, so most of its generations do not wait for the other.
 TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
+  Nanos unknown_ns = 0;
   for (std::uint64_t seed = 1; seed <= seed_count(6); ++seed) {
     sim::Random random(seed);
     mpi_sim::Scenario scenario{
@@ -166,6 +167,9 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
     SimulatedStore store;
     const Source any = open_main_barrier(store.record(Execution(scenario)), "", "");
     const Nanos whole_ns = elapsed_ns(scenario);
+    for (const Json& row : top({&any, 1}, {.by = By::op}).items) {
+      if (row["kind"] == "unknown") unknown_ns = std::max<Nanos>(unknown_ns, row["lost_ns"]);
+    }
     const std::vector<Json> rows = profile_by_component(any, {}).items;
     ASSERT_EQ(rows.size(), 2U) << "seed " << seed;
     for (const Json& row : rows) {
@@ -174,6 +178,7 @@ TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
           << "seed " << seed << ", ranks " << row["ranks"];
     }
   }
+  RecordProperty("unknown_ms", static_cast<int>(unknown_ns / kMilli));  // For tests/e2e/known/.
 }
 
 INSTANTIATE_TEST_SUITE_P(All, CoupledGains,

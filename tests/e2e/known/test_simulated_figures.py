@@ -9,7 +9,6 @@ from conftest import BUILD, LASTIN
 from known_issues import CONTROL, known_issue, promised
 from live_run import lockstep
 from model_jobs import charged
-from run_shapes import delay, simulate
 from viewing import record
 
 
@@ -29,12 +28,19 @@ def test_a_healthy_routine_is_never_given_as_sure(tmp_path):
         assert wrong == 0
 
 
-@known_issue("coupled-gain-is-far-off")
-def test_the_gains_of_models_that_run_side_by_side_are_what_mending_gives(tmp_path):
-    figures = figures_of(tmp_path, "query_test", "All/CoupledGains.*/0", 10 if CONTROL else 25)
-    misses = [int(figures[whose].split()[0]) for whose in ("ranks", "components")]
+@known_issue("rival-behind-halos-leaves-a-large-gain")
+def test_a_gain_allows_for_a_rival_that_is_slow_in_another_op(tmp_path):
+    figures = figures_of(tmp_path, "query_test", "UnevenOpsAmidHalos.*", 7 if CONTROL else 15)
     with promised():
-        assert misses == [0, 0]
+        assert int(figures["too_high"]) == 0
+
+
+@known_issue("turns-of-components-read-as-delays")
+def test_a_wait_for_another_components_turn_is_no_unknown_delay(tmp_path):
+    figures = figures_of(tmp_path, "query_test", "ComponentGains.OfModelsInTurns*",
+                         2 if CONTROL else 6)
+    with promised():
+        assert int(figures["unknown_ms"]) < 100
 
 
 @known_issue("gain-passes-its-upper-bound")
@@ -42,16 +48,6 @@ def test_mending_a_culprit_gains_no_more_than_it_cost_at_most():
     verdict = culprits.judge(LASTIN, 2112 if CONTROL else 2113)
     with promised():
         assert not verdict.undercharged()
-
-
-@known_issue("close-rivals-leave-a-large-gain")
-def test_a_node_has_no_gain_if_another_was_as_late_in_that_step(lastin):
-    pairs = range(1 if CONTROL else 8)
-    simulate(lastin, 16, 400, [delay(pair + offset, 30 + 15 * pair, us) for pair in pairs
-                               for offset, us in ((0, 300_000), (8, 299_000))])
-    top = lastin.json("top", "--by", "node")
-    with promised():
-        assert top[0]["gain_ns"] < 130e6  # It is 1 ms, and this is 2% of the run.
 
 
 @known_issue("range-holds-hidden-work-outside-it")
