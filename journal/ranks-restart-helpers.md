@@ -22,6 +22,8 @@ Only the chosen ones were built.
 A socket closes only when all three helpers are dead, and only one rank has the logs, so a log still has one author. A rank never closes a socket on which it has said hello, since the agent would name it as the first to end.
 A keeper that gives up says so, and three that die without an answer end the tries.
 
+The first version read the program's variables on that thread, since the moment seemed too short to matter. A model that tested it [crashed a rank](bugs/helpers-restart-crashes-a-rank.md).
+
 ## What it costs
 
 One descriptor in each rank and up to three more in a host's lowest, unless the rank has used half of its limit. Killing the helpers no longer rids a job of lastin: remove `lastin-agent` first.

@@ -18,6 +18,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdint>
 #include <cstdlib>
@@ -50,6 +51,9 @@ class SideProcess {
   // The kernel would give orphans to a caller that is a subreaper or a container's first process.
   // With `adopt`, the side process stays for them instead, as long as the calling thread lives.
   enum class Orphans : std::uint8_t { leave, adopt };
+
+  // After this, run() reads no variable, so the program may change them on another thread.
+  static void prepare() { clone_flags(); }
 
   // Returns 0 once `work(result)` has, or else an errno. That is ETIMEDOUT if it was late, and was
   // killed with its process group. The time in which the caller is suspended does not count.
@@ -98,10 +102,12 @@ class SideProcess {
 
   // Valgrind ends a program that shares its memory with anything but a thread.
   static int clone_flags() {
+    static constinit std::atomic<int> known = -1;
+    if (known >= 0) return known;
     const char* const preloaded = std::getenv("LD_PRELOAD");
     const bool emulated =
         preloaded != nullptr && std::strstr(preloaded, "vgpreload_core") != nullptr;
-    return emulated ? 0 : CLONE_VM | CLONE_CHILD_CLEARTID;
+    return known = emulated ? 0 : CLONE_VM | CLONE_CHILD_CLEARTID;
   }
 
   // The two processes have one set of thread-local variables, and so one state of a sanitizer's.

@@ -59,6 +59,21 @@ def test_ranks_bring_back_helpers_that_are_killed_at_once(lastin, edges, library
     assert "recording has stopped" not in job.stderr.read()
 
 
+@each_library
+def test_a_restart_uses_neither_the_programs_variables_nor_its_files(lastin, edges, library):
+    job = lastin.start("mpi", "--", *mpirun(library, 2, edges(library), "unreadable_variables"))
+    wait_for_saved(lastin, 20)
+    data = lastin.folder / "data"
+    wait_until(lambda: data.exists() and data.read_text() == "..")
+    rank = ranks_of(job)[0]
+    kill_helpers(rank)
+    agent_of(rank)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert_ended_whole(lastin, 40)
+    assert data.read_text() == ".."
+
+
 def test_a_new_keeper_waits_for_a_stopped_rank_and_leaves_no_false_note(lastin, edges):
     store = Collectors(lastin).start().ready().flags
     job = lastin.spawn(*mpirun(

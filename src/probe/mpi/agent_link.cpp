@@ -1,7 +1,6 @@
 #include "probe/mpi/agent_link.h"
 
 #include <arpa/inet.h>
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <ifaddrs.h>
 #include <net/if.h>
@@ -19,11 +18,10 @@
 #include <csignal>
 #include <cstdio>
 
-#include "base/spawn.h"
 #include "job/launchers.h"
 #include "os/above_standard.h"
 #include "probe/mpi/held_file.h"
-#include "probe/mpi/hydra_job.h"
+#include "probe/mpi/keeper_start.h"
 #include "probe/mpi/wait_until.h"
 #include "probe/watch/kept_file.h"
 #include "timeline/thread_peek.h"
@@ -54,7 +52,6 @@ pid_t first_agent = 0;
 pid_t started_keeper = 0;  // By this process.
 int patience_ms = 0;
 bool fell_silent = false;
-constinit HeldFile starters_pipe;
 
 // For a new keeper: where it listens, what it is told, and the segment's file and the handover's.
 std::uint64_t agent_name = 0;
@@ -157,38 +154,8 @@ int make_segment() {
   return file;
 }
 
-// The agent lies beside the probe.
 bool start_agent(int listener) {
-  std::array<int, 2> lifeline{};
-  if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
-  for (int& end : lifeline) end = above_standard(end);
-  starters_pipe.hold(lifeline[1]);
-  Dl_info own{};
-  dladdr(&agent, &own);
-  const std::string_view probe = own.dli_fname;
-  std::array<char, PATH_MAX> path{};
-  std::snprintf(path.data(), path.size(), "%.*s%s", static_cast<int>(probe.rfind('/') + 1),
-                probe.data(), timeline::kAgentProgram);
-
-  std::size_t count = 0;
-  while (environ != nullptr && environ[count] != nullptr) ++count;
-  const Buffer<char*> variables(count);
-  std::copy_if(environ, environ + variables.span().size(), variables.data(),
-               [](std::string_view entry) {
-                 return !entry.starts_with("LD_PRELOAD=") && !timeline::is_setting(entry);
-               });
-  const int proxys = open_proxys_standard_error();
-  // For other agents on this machine, which share out lastin's CPU time among their ranks.
-  std::array<char, 16> process{};
-  std::snprintf(process.data(), process.size(), "%d", getpid());
-  std::array<char*, 3> arguments{path.data(), process.data()};
-  static_assert(timeline::kListenerDescriptor == 3 && timeline::kStarterDescriptor == 4);
-  const Spawned keeper =
-      spawn_unnoticed({arguments.data(),
-                       variables.data(),
-                       {-1, -1, proxys >= 0 ? proxys : STDERR_FILENO, listener, lifeline[0]},
-                       patience_ms});
-  for (const int file : {lifeline[0], proxys}) close(file);
+  const Spawned keeper = start_keeper(listener, patience_ms);
   started_keeper = keeper.process;
   errno = keeper.error;
   return keeper.error == 0;
@@ -362,6 +329,7 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
   static bool has_space = false;
   has_space = has_space || make_address_space();
   if (!has_space) return "the program may need all that `ulimit -v` allows";
+  prepare_keeper_start();
   const int segment = make_segment();
   if (segment < 0) return "cannot make its timeline";
   cpu_set_t launcher{};

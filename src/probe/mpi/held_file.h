@@ -14,7 +14,10 @@ class HeldFile {
   // In place of the one before.
   void hold(int file) {
     close();
-    file = above_standard(file);
+    watch(above_standard(file));
+  }
+  // One of the program's, which must not be closed here.
+  void watch(int file) {
     struct stat status {};
     if (fstat(file, &status) != 0) return;
     file_ = file;

@@ -43,10 +43,11 @@ bool is_pipe(const char* path) {
 
 }  // namespace
 
-int open_proxys_standard_error() {
-  const auto path = file_of(own_proxy(), "fd/2");
-  if (control_port_of(own_proxy()) == 0 || !is_pipe("/proc/self/fd/2") || !is_pipe(path.data()))
-    return -1;
+pid_t mpichs_proxy() { return control_port_of(own_proxy()) != 0 ? own_proxy() : 0; }
+
+int open_proxys_standard_error(pid_t proxy) {
+  const auto path = file_of(proxy, "fd/2");
+  if (proxy == 0 || !is_pipe("/proc/self/fd/2") || !is_pipe(path.data())) return -1;
   // Without a reader it would block.
   const int file = open(path.data(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
   if (file >= 0) fcntl(file, F_SETFL, 0);

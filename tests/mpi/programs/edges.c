@@ -273,6 +273,22 @@ static void hang(void) {
   steps(20);
 }
 
+/* Until the file `go` is there, no variable can be read, as in the middle of a setenv. And a file
+ * of the program's stands where standard error was. */
+static void unreadable_variables(void) {
+  static char* freed[] = {(char*)8, NULL};
+  char** const before = environ;
+  const int errors = dup(STDERR_FILENO);
+  steps(20);
+  dup2(fileno(fopen("data", "a")), STDERR_FILENO);
+  environ = freed;
+  fputc('.', stderr);
+  while (access("go", F_OK) != 0) usleep(1000);
+  environ = before;
+  dup2(errors, STDERR_FILENO);
+  steps(20);
+}
+
 /* It begins when the file `go` appears, and ends once that is gone. */
 static void solves_on_cue(int solves, int iterations) {
   steps(20);
@@ -392,6 +408,7 @@ int main(int argc, char** argv) {
   if (IS("scribble")) scribble((unsigned)atoi(argv[2]));
   if (IS("endless")) endless();
   if (IS("hang")) hang();
+  if (IS("unreadable_variables")) unreadable_variables();
   if (IS("seldom")) seldom();
   if (IS("long_halos")) long_halos();
   if (IS("copied_call")) copied_call();
