@@ -64,8 +64,13 @@ struct Span {
   [[nodiscard]] bool empty() const { return end <= from; }
   [[nodiscard]] std::uint64_t size() const { return empty() ? 0 : end - from; }
   [[nodiscard]] Generation last() const { return Generation{raw(end) - 1}; }
+  [[nodiscard]] bool holds(Generation one) const { return from <= one && one < end; }
   [[nodiscard]] Span within(Span other) const {
     return {std::max(from, other.from), std::min(end, other.end)};
+  }
+  // The least that holds both. The other must not be empty.
+  [[nodiscard]] Span with(Span other) const {
+    return empty() ? other : Span{std::min(from, other.from), std::max(end, other.end)};
   }
 };
 
