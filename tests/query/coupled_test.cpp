@@ -1,9 +1,12 @@
 // Generated coupled models. Each gain that lastin promises is checked by mending and running again.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "query/compare.h"
 #include "query/components.h"
 #include "query/explain.h"
+#include "query/gain_score.h"
 #include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/step_source.h"
@@ -17,7 +20,8 @@ using mpi_sim::Verb;
 using testing::HasSubstr;
 using testing::Not;
 
-enum class Coupling : std::uint8_t { side_by_side, in_sequence, output_server };
+// With `in_pairs`, two run in sequence, beside another two.
+enum class Coupling : std::uint8_t { side_by_side, in_sequence, output_server, in_pairs };
 
 struct CoupledModel {
   Coupling coupling = Coupling::side_by_side;
@@ -31,7 +35,9 @@ struct CoupledModel {
   static CoupledModel random(Coupling coupling, std::uint64_t seed) {
     sim::Random random(seed);
     const auto up_to = [&](Nanos most) { return static_cast<std::uint32_t>(random.up_to(most)); };
-    const std::uint32_t components = coupling == Coupling::output_server ? 2 : 2 + up_to(1);
+    const std::uint32_t components = coupling == Coupling::output_server ? 2
+                                     : coupling == Coupling::in_pairs    ? 4
+                                                                         : 2 + up_to(1);
     CoupledModel model{coupling, components * (2 + up_to(2))};
     if (coupling == Coupling::output_server) --model.ranks;
     for (std::uint32_t i = 0; i < components; ++i)
@@ -52,6 +58,7 @@ struct CoupledModel {
   [[nodiscard]] double share_of(std::size_t component, std::uint32_t turn,
                                 std::uint32_t turns) const {
     if (coupling == Coupling::in_sequence) return component == turn ? 1 : 0.001;
+    if (coupling == Coupling::in_pairs) return component % 2 == turn ? 1 : 0.001;
     if (coupling == Coupling::output_server && component == 1) return turn == 0 ? 1 : 0.001;
     return 1.0 / turns;
   }
@@ -65,19 +72,30 @@ struct CoupledModel {
                            .steps = 100};
     made.programs = components;
     made.conditions.seed = seed;
-    const std::uint32_t turns = coupling == Coupling::in_sequence ? components : 1 + seed % 3;
+    const bool in_pairs = coupling == Coupling::in_pairs;
+    if (in_pairs) {
+      made.splits.push_back({2});
+      made.prologue.push_back({Verb::split, kMicro, 2});
+    }
+    const std::uint32_t turns = coupling == Coupling::in_sequence ? components
+                                : in_pairs                        ? 2
+                                                                  : 1 + seed % 3;
     std::vector<std::uint32_t> sites;
     for (std::uint32_t turn = 0; turn < turns; ++turn) {
       sites.push_back(static_cast<std::uint32_t>(made.step.size()));
       made.step.push_back({Verb::allreduce, 10 * kMicro, 1});
+      if (in_pairs) {
+        made.step.push_back({Verb::allreduce, 10 * kMicro, turn == 0 ? 2U : 0U});
+        continue;
+      }
       if (coupling != Coupling::in_sequence && turn + 1 < turns) continue;
       made.step.push_back(
           {by_collective ? Verb::allreduce : Verb::sendrecv, 10 * kMicro, 0, ranks / components});
     }
     sim::Random jitter(seed);
     for (std::uint32_t turn = 0; turn < made.steps * turns; ++turn) {
-      const auto call =
-          static_cast<std::uint32_t>(1 + turn / turns * made.step.size() + sites[turn % turns]);
+      const auto call = static_cast<std::uint32_t>(
+          made.prologue.size() + turn / turns * made.step.size() + sites[turn % turns]);
       for (std::uint32_t rank = 0; rank < ranks; ++rank) {
         const std::size_t own = component_of(rank);
         const Nanos ns =
@@ -88,60 +106,84 @@ struct CoupledModel {
     }
     return made;
   }
-
-  [[nodiscard]] Nanos elapsed_ns() const { return Execution(scenario()).end() - sim::SimTime{}; }
-};
-
-struct GainScore {
-  int trials = 0;
-  std::vector<std::string> misses;
-
-  void add(Nanos said_ns, const CoupledModel& model, const CoupledModel& mended) {
-    const Nanos elapsed_ns = model.elapsed_ns();
-    const Nanos real_ns = elapsed_ns - mended.elapsed_ns();
-    ++trials;
-    if (std::abs(said_ns - real_ns) <= std::max(real_ns / 5, elapsed_ns / 50)) return;
-    misses.push_back(fmt::format("seed {}: said {} ms, gained {} of {}", model.seed,
-                                 said_ns / kMilli, real_ns / kMilli, elapsed_ns / kMilli));
-  }
-  void expect_nine_in_ten(const std::string& whose) const {
-    testing::Test::RecordProperty(whose, fmt::format("{} misses in {}", misses.size(), trials));
-    EXPECT_THAT(misses, testing::SizeIs(testing::Le(trials / 10))) << whose;
-  }
 };
 
 class CoupledGains : public testing::TestWithParam<Coupling> {};
 
 TEST_P(CoupledGains, AreWhatMendingGives) {
-  GainScore of_ranks;
-  GainScore of_components;
-  for (std::uint64_t seed = 1; seed <= seed_count(10); ++seed) {
+  std::vector<std::uint64_t> seeds(seed_count(10));
+  std::iota(seeds.begin(), seeds.end(), 1);
+  // In these, one of three waits for all of another's work only since that waited for the third.
+  if (GetParam() == Coupling::side_by_side) seeds.insert(seeds.end(), {24, 36});
+  for (const std::uint64_t seed : seeds) {
     const CoupledModel model = CoupledModel::random(GetParam(), seed);
     SimulatedStore store;
     const Source steps = open_main_barrier(store.record(Execution(model.scenario())), "", "");
-    Nanos said_ns = 0;
-    for (const Json& row : top({&steps, 1}, {.by = By::node, .limit = model.ranks}).items) {
-      if (row["node"] == model.slow_rank) said_ns = row["gain_ns"];
-    }
+    const Ranking ranking = top({&steps, 1}, {.by = By::node, .limit = model.ranks});
+    const Nanos whole_ns = elapsed_ns(model.scenario());
     CoupledModel mended = model;
     mended.slowness = 0;
-    of_ranks.add(said_ns, model, mended);
+    EXPECT_TRUE(is_gain(figure_of(ranking, model.slow_rank, "gain_ns"), whole_ns,
+                        elapsed_ns(mended.scenario())))
+        << "seed " << seed << ", rank " << model.slow_rank;
 
     const std::vector<Json> rows = profile_by_component(steps, {}).items;
     ASSERT_EQ(rows.size(), model.work_ns.size()) << "seed " << seed;
     for (const Json& row : rows) {
       mended = model;
       mended.work_ns[model.component_of(std::stoul(text_of(row["ranks"])))] = 0;
-      of_components.add(row["gain_ns"], model, mended);
+      EXPECT_TRUE(is_gain(row["gain_ns"], whole_ns, elapsed_ns(mended.scenario())))
+          << "seed " << seed << ", ranks " << row["ranks"];
     }
   }
-  of_ranks.expect_nine_in_ten("ranks");
-  of_components.expect_nine_in_ten("components");
+}
+
+// Each takes several steps in its turn, so most of its generations do not wait for the other.
+TEST(ComponentGains, OfModelsInTurnsAreTheirWork) {
+  Nanos unknown_ns = 0;
+  for (std::uint64_t seed = 1; seed <= seed_count(6); ++seed) {
+    sim::Random random(seed);
+    mpi_sim::Scenario scenario{
+        .ranks = 4,
+        .ranks_per_host = 4,
+        .splits = {{2}},
+        .prologue = {{Verb::split, kMicro, 1}},
+        .step = {{Verb::sendrecv, kMicro, 0, 2}, {Verb::any, kMicro}, {Verb::allreduce, kMicro, 1}},
+        .programs = 2};
+    const std::array steps{1 + random.up_to(5), 1 + random.up_to(5)};
+    const std::array turn_ns{8 * kMilli + random.up_to(8 * kMilli),
+                             8 * kMilli + random.up_to(8 * kMilli)};
+    for (std::uint32_t turn = 0; turn < 200; ++turn) {
+      const std::uint32_t own = turn % 2;
+      scenario.order.push_back(0);
+      for (Nanos half = 0; half < 2 * steps[own]; ++half) {
+        scenario.order.push_back(1 + half % 2);
+        for (const std::uint32_t rank : {2 * own, 2 * own + 1}) {
+          scenario.uneven_ns[{scenario.order.size(), rank}] =
+              turn_ns[own] / steps[own] / 2 + random.up_to(20 * kMicro);
+        }
+      }
+    }
+    SimulatedStore store;
+    const Source any = open_main_barrier(store.record(Execution(scenario)), "", "");
+    const Nanos whole_ns = elapsed_ns(scenario);
+    for (const Json& row : top({&any, 1}, {.by = By::op}).items) {
+      if (row["kind"] == "unknown") unknown_ns = std::max<Nanos>(unknown_ns, row["lost_ns"]);
+    }
+    const std::vector<Json> rows = profile_by_component(any, {}).items;
+    ASSERT_EQ(rows.size(), 2U) << "seed " << seed;
+    for (const Json& row : rows) {
+      EXPECT_NEAR(row["gain_ns"], 100 * turn_ns[row["ranks"] == "0-1" ? 0 : 1],
+                  0.04 * static_cast<double>(whole_ns))
+          << "seed " << seed << ", ranks " << row["ranks"];
+    }
+  }
+  RecordProperty("unknown_ms", static_cast<int>(unknown_ns / kMilli));  // For tests/e2e/known/.
 }
 
 INSTANTIATE_TEST_SUITE_P(All, CoupledGains,
                          testing::Values(Coupling::side_by_side, Coupling::in_sequence,
-                                         Coupling::output_server));
+                                         Coupling::output_server, Coupling::in_pairs));
 
 TEST(CoupledJob, HasAllItsRanksInTheProfile) {
   SimulatedStore store;
