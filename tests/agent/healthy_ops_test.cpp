@@ -187,6 +187,32 @@ TEST(HealthyOps, OfASolversFirstIterationStandInForNoOthers) {
   }
 }
 
+// The second component is quicker, and waits at a coupling after every fourth step.
+TEST(HealthyOps, AfterACouplingAreNoSeldomWorkOfTheRanksThatWaited) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = ranks_per_host,
+                      .splits = {{2}},
+                      .prologue = {{Verb::split, kMilli, 1}},
+                      .step = {{Verb::reduce, 15 * kMilli, 1},
+                               {Verb::allreduce, 10 * kMicro, 1},
+                               {Verb::post, 10 * kMicro, 0, 2},
+                               {Verb::waitall, 10 * kMicro, 0, 2}},
+                      .jitter = 0.01,
+                      .programs = 2};
+    for (int step = 1; step <= 200; ++step) {
+      const auto call = static_cast<std::uint32_t>(1 + scenario.order.size());
+      for (const std::uint32_t rank : {0, 1}) scenario.uneven_ns[{call, rank}] = 5 * kMilli;
+      scenario.order.insert(scenario.order.end(), {0, 1});
+      if (step % 4 == 0) scenario.order.insert(scenario.order.end(), {2, 3});
+    }
+    const auto is_of_a_waiter = [](const Cause& cause) {
+      return is_any_op(cause) && cause.node >= NodeId{2};
+    };
+    EXPECT_LT(Recorded(scenario).excess_ns(is_of_a_waiter, 0, "world.split0.rank2"), 5 * kMilli);
+  }
+}
+
 TEST(BriefDelays, ThatRecurAreNoInterrupts) {
   for (const std::uint32_t ranks_per_host : {4U, 2U}) {
     Scenario scenario{.ranks = 4, .ranks_per_host = ranks_per_host, .steps = 6'000, .jitter = 0.01};
