@@ -8,6 +8,8 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it, and r
 
 **Fix.** A run that the chain shows to have ended after the step cannot have held it up, and is passed over. The step's cause is then `unknown`, since the rank that it did wait for is on no saved path.
 
-**Cost.** A run behind a chain's fold has no time, and cannot be ruled out so.
+A run behind a chain's fold has no time. It is passed over if a later step lost the rest of its excess, since one run's delay reaches a rank at one go.
 
-**Test.** `ThatAHaloTellsNameNoRankThatWasStillAtWorkWhenTheyEnded` in `tests/agent/marked_steps_test.cpp`.
+**Cost.** Behind a fold, a rest of under a tenth of a step does not show.
+
+**Test.** `ThatAHaloTellsNameNoRankThatWasStillAtWorkWhenTheyEnded` and `ThatAHaloTellsNameNoSuchRankBehindAFoldEither` in `tests/agent/marked_steps_test.cpp`.

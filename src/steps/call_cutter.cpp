@@ -40,6 +40,20 @@ bool outlasts(const Record& step, const Cause& cause, const Record& record) {
              kLeastTellingNs + 2 * record.error_ns + (record.triggered_ns - *end_ns) / 50;
 }
 
+// One run's delay reaches a rank at one go. So if a later step lost the rest of it, this one waited
+// for something else, though the chain may not tell when that run was.
+bool rest_came_later(Nanos excess_ns, const Cause& cause, const Record& record,
+                     std::span<const Nanos> ends_ns, Nanos usual_ns) {
+  const Nanos rest_ns = cause.excess_ns() - excess_ns;
+  if (cause.kind != CauseKind::op || cause.runs > 1 ||
+      !StepJudge::grew(usual_ns + rest_ns, usual_ns))
+    return false;
+  for (std::size_t i = 1; i < ends_ns.size() && ends_ns[i - 1] < record.triggered_ns; ++i) {
+    if (4 * std::abs(ends_ns[i] - ends_ns[i - 1] - usual_ns - rest_ns) < rest_ns) return true;
+  }
+  return false;
+}
+
 // The generations that overlap some steps.
 class GenerationsAround {
  public:
@@ -79,8 +93,8 @@ class GenerationsAround {
   }
 
   // It is `unknown` unless just one culprit has a cause of about the step's excess. Causes that are
-  // known to lie in the step rule out the others.
-  void explain(Record& step, Nanos excess_ns) const {
+  // known to lie in the step rule out the others. `ends_ns` are its own and later steps'.
+  void explain(Record& step, Nanos excess_ns, std::span<const Nanos> ends_ns) const {
     const Cause* found = nullptr;
     const Record* found_in = nullptr;
     bool alone = true;
@@ -96,6 +110,9 @@ class GenerationsAround {
           return;
         const bool placed = is_placed_in(step, excess_ns, cause, record);
         if (((found_is_placed || may_be_unwalked) && !placed) || outlasts(step, cause, record))
+          return;
+        if (!end_of_run_ns(record, cause) &&
+            rest_came_later(excess_ns, cause, record, ends_ns, step.duration_ns - excess_ns))
           return;
         const bool first = std::exchange(found_is_placed, placed) != placed || found == nullptr;
         alone = first || (alone && std::tie(found->kind, found->node, found->op) ==
@@ -218,7 +235,7 @@ std::vector<CutPart> CallCutter::cut(StepRange block) const {
         duration_ns(step) <= usual.jitter_limit_ns())
       continue;
     Record record = std::move(steps.records(steps.size() - 1, steps.size()).front());
-    around.explain(record, duration_ns(step) - usual_ns);
+    around.explain(record, duration_ns(step) - usual_ns, std::span(call_.left_ns).subspan(step));
     if (record.cause.value().node != rank_) {
       record.call = Label(record.call.name(),
                           fmt::format("it is rank {}'s step, which another rank's delay may have "

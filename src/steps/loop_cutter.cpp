@@ -127,13 +127,18 @@ LoopCutter::Fed LoopCutter::feed(StepBuilder& builder, StepRange steps,
   EarlyBegin early(run_, rule_, index_.calls());
   Fed fed = Fed::to_saved_end;
   Generation next = steps.first;
+  // A barrier's first generation after a move counts from the last one before it.
+  std::string last_dropped;
+  std::string moved_among_dropped;
   const auto begins = [&](const StepBuilder::Asked& asked,
                           LoopCalls::Role role) -> std::optional<StepBuilder::Begin> {
     std::optional<Generation> step = cut->take(role, asked.end_ns, asked.walked);
+    const std::string unplaced = std::exchange(moved_among_dropped, "");
     if (const auto sooner = early.take(asked, *cut, step.has_value())) step = sooner;
     if (!step || *step < next || fed == Fed::enough) return std::nullopt;
     StepBuilder::Begin begin{.number = *step, .doubt = doubt_at(*step, asked.end_ns)};
     const bool sure = tail.end_step_before(begin, asked.start_ns, asked.end_ns);
+    if (begin.unplaced.empty()) begin.unplaced = unplaced;
     if (!sure || *step >= steps.end) fed = Fed::enough;
     next = *step + 1;
     return sure ? std::optional(begin) : std::nullopt;
@@ -159,11 +164,14 @@ LoopCutter::Fed LoopCutter::feed(StepBuilder& builder, StepRange steps,
       return fed != Fed::enough;
     };
     const auto dropped = [&](Generation /*first*/, Generation /*end*/, const std::string& reason) {
-      builder.add_dropped(reason);
+      builder.add_dropped(last_dropped = reason);
       fed = Fed::to_dropped_end;
       return true;
     };
-    if (index != from.stretch) builder.move_to(Label(stretch.barrier));
+    if (index != from.stretch) {
+      builder.move_to(Label(stretch.barrier));
+      if (fed == Fed::to_dropped_end) moved_among_dropped = last_dropped;
+    }
     run_.read(stretch.barrier, index == from.stretch ? from.generation : stretch.from,
               index == to.stretch ? to.generation : stretch.end, Detail::with_chains,
               {saved, dropped});

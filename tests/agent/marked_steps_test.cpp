@@ -394,6 +394,25 @@ TEST_P(MarkedSteps, ThatAHaloTellsNameNoRankThatWasStillAtWorkWhenTheyEnded) {
   EXPECT_FALSE(cause.charged_to_node() && cause.node == NodeId{5});
 }
 
+TEST_P(MarkedSteps, ThatAHaloTellsNameNoSuchRankBehindAFoldEither) {
+  loop_of_halos(30);
+  delay(90, 7);
+  delay(90, 5);
+  scenario.delays.back().length_ns += kLateNs / 6;
+  const Cause cause = told_by_halo().steps.at(89).cause.value();
+  EXPECT_FALSE(cause.charged_to_node() && cause.node == NodeId{5});
+}
+
+// Its messages are out, so the others end that step long before its last call.
+TEST_P(MarkedSteps, EndBeforeOneThatALaggingRankDiedIn) {
+  scenario.step = {{Verb::post, kWorkNs}, {Verb::waitall, kWorkNs}};
+  loop({0, 1});
+  mark({.after_work = true});
+  delay(50, 2, 1);
+  scenario.sigterm = Execution(scenario).visit(first_calls[50] + 1, 2).left + kWorkNs / 2;
+  EXPECT_EQ(steps_of(scenario).steps.size(), 49U);
+}
+
 TEST_P(MarkedSteps, ThatAHaloTellsKeepTheirCauseAmongPausesThatAddUpToAsMuch) {
   loop_of_halos();
   delay(110, 7);

@@ -17,7 +17,7 @@ if(NOT LASTIN_SANITIZER)
   lastin_queue(less_evidence_habits COMMAND $<TARGET_FILE:less_evidence> --first 1000000 --seeds 24
                KIND unit CORES 1 SIMULATED)
   foreach(once_broken 116 120 124 167 235 252 260 427 1046 1060 1092 1160 1174 1176 1000163 2000152
-                      3000084 3000368 3000836 3001408 4000256 4000411 4000628 4000712)
+                      3000084 3000368 3000836 3001408 4000256 4000411 4000628 4000712 5000686)
     lastin_queue(less_evidence_${once_broken}
                  COMMAND $<TARGET_FILE:less_evidence> --first ${once_broken} --seeds 1 KIND unit CORES 1 SIMULATED)
   endforeach()

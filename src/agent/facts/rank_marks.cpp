@@ -30,6 +30,18 @@ RunTime end_of_last_step(Rank& rank, RunTime marked) {
   return end;
 }
 
+// Otherwise the thread has begun another step, or one that makes the same call several times.
+bool is_still_in_step(Rank& rank, RunTime marked, RunTime now) {
+  if (rank.lanes().empty()) return false;
+  const LaneHistory& lane = rank.lanes().front();
+  const std::optional<LaneHistory::Work> first = lane.work_at(marked);
+  if (!first || !first->after) return first.has_value();
+  std::uint64_t runs = 0;
+  const auto is_first = [&](timeline::OpIndex op) { return op == first->op; };
+  const auto count = [&](const LaneHistory::Run& /*run*/) { return ++runs < 2; };
+  return lane.each_work(marked, now, UINT64_MAX, is_first, count) && runs < 2;
+}
+
 // When the thread entered its last call from an op that earlier steps had. Nothing unless just such
 // ops lie between the mark and that call.
 std::optional<RunTime> last_call_of_loop(Rank& rank, RunTime marked, RunTime now) {
@@ -221,8 +233,9 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
     // It may mark only every so many steps.
     const std::uint64_t stride = marker.before ? own.mark.step - marker.before->mark.step : 1;
     if (next == nullptr)
-      report.death = {std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext),
-                      stored(end)};
+      report.death = {
+          std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext),
+          is_still_in_step(rank, began, clock_.horizon()) ? stored(began) : stored(end)};
   }
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
     const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());

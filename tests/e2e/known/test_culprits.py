@@ -10,14 +10,6 @@ def odd_step(lastin, model, how, ranks=2):
     return lastin.json("why", "step", 60)[0]
 
 
-@known_issue("rows-that-mark-in-turns-count-apart")
-def test_rows_that_take_turns_to_mark_share_one_count(lastin, model):
-    ring(lastin, 4, model("marks_in_turns")).finish()
-    found = steps(lastin)
-    with promised():
-        assert list(found) == list(range(1, 101))
-
-
 @known_issue("stop-in-a-look-up-is-put-on-lastin")
 def test_a_stop_in_the_look_up_of_a_call_is_the_ranks(lastin, model):
     for _ in range(5):  # In some jobs the stop is seen.

@@ -3,6 +3,7 @@
 from conftest import json_lines
 from known_issues import known_issue, promised
 from model_jobs import model, own_cache, record  # noqa: F401
+from test_simulated_figures import figures_of
 
 
 def phases_s(lastin):
@@ -17,3 +18,17 @@ def test_work_after_finalize_is_in_the_jobs_profile(lastin, model):
     phases = phases_s(lastin)
     with promised():
         assert phases["after_steps"] > 0.9
+
+
+@known_issue("early-output-counts-for-the-step-before")
+def test_output_early_in_an_unmarked_step_is_that_steps(tmp_path):
+    figures = figures_of(tmp_path, "agent_test", "OpenStepBugs.OutputEarly*", 1)
+    with promised():
+        assert int(figures["in_its_own_step"])
+
+
+@known_issue("quiet-last-step-leaves-no-doubt")
+def test_a_last_step_with_no_messages_is_counted_or_doubted(tmp_path):
+    figures = figures_of(tmp_path, "agent_test", "OpenStepBugs.ALastStep*", 1)
+    with promised():
+        assert int(figures["is_told"])
