@@ -19,6 +19,7 @@ constexpr double kUnknownDeviation = 0.05;
 constexpr double kLeastSlowness = 0.004;
 // A delay on the edge between two slices is in both.
 constexpr std::size_t kFewestSlices = 4;
+constexpr double kNearlyAllSurplus = 0.95;
 constexpr double kLeastDrift = 0.1;
 // An op's early time is the least of its first slices, since caches are cold in the very first.
 constexpr std::size_t kEarlySlices = 2;
@@ -95,7 +96,12 @@ class OpJudge {
     for (std::size_t slice = 0; slice < spans_.size(); ++slice) peers_.push_back(peers_in(slice));
   }
 
-  void judge(Standing& standing, std::vector<NodeLoad>& loads, const NodeSet* members) {
+  OpVerdict judge(Standing& standing, const NodeSet* members) {
+    OpVerdict verdict{.table = &table_, .slow = std::vector<bool>(table_.cells.size())};
+    for (const PeerTimes& peers : peers_) {
+      verdict.common_ns.push_back(peers.common_ns());
+      verdict.median_ns.push_back(peers.lower_median_ns);
+    }
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
     std::vector<std::size_t> judged;
@@ -117,9 +123,10 @@ class OpJudge {
       keep(slowness_of(node, slow), standing.excesses);
       keep(usual_surplus_of(node), standing.in_all_runs);
       for (std::size_t slice = 0; slice < peers_.size(); ++slice)
-        add_load(slice, node, slow[slice], loads[slice * nodes_ + node]);
+        verdict.slow[slice * nodes_ + node] = slow[slice];
     }
     add_drift(standing);
+    return verdict;
   }
 
  private:
@@ -203,18 +210,25 @@ class OpJudge {
     std::vector<double> surpluses_ns;
     Evidence all;
     double all_runs = 0;
+    double beyond_ns = 0;
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
       const RunSums& sums = at(slice, node);
       if (!has_run(sums) || spans_[slice].empty()) continue;
-      surpluses_ns.push_back(sums.surplus_ns / sums.runs);
+      const double all_ns = sums.surplus_ns + sums.further_runs * peers_[slice].lower_median_ns;
+      surpluses_ns.push_back(all_ns / sums.runs);
       all_runs += sums.runs;
       sum.runs += sums.runs * shares_[slice];
+      beyond_ns += all_ns * shares_[slice];
       all.add(Evidence::of(sums.runs, 0, peers_[slice]));
     }
     if (surpluses_ns.size() < kFewestSlices) return sum;
     const double surplus_ns = lower_median(surpluses_ns);
     all.excess_ns = all_runs * surplus_ns;
-    if (all.enough()) sum.excess_ns = sum.runs * surplus_ns;
+    if (!all.enough()) return sum;
+    // Slices in which it was healthy can have most of the runs. But the sum is the less exact
+    // figure, since others' delays move a slice's median node.
+    if (beyond_ns < kNearlyAllSurplus * sum.runs * surplus_ns) sum.runs = beyond_ns / surplus_ns;
+    sum.excess_ns = sum.runs * surplus_ns;
     return sum;
   }
 
@@ -228,37 +242,14 @@ class OpJudge {
     charged_ns_[slice] += excess_ns;
   }
 
-  // The lesser of what it needed beyond its peers in all its runs, and on the path. So neither a
-  // delay off the path is charged, nor more jitter than its slowness could have exposed.
-  [[nodiscard]] double slowness_ns(std::size_t slice, std::size_t node) const {
-    const RunSums& sums = at(slice, node);
-    if (!has_run(sums)) return 0;
-    const double peer_ns = peers_[slice].common_ns();
-    return std::max(0.0, std::min(sums.runs * (sums.usual_ns() - peer_ns),
-                                  sums.path_ns - sums.path_runs * peer_ns));
-  }
-
   StandingExcess slowness_of(std::size_t node, const std::vector<bool>& slow) {
     StandingExcess sum{table_.op, static_cast<NodeId>(node)};
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
-      if (slow[slice]) add(sum, slice, slowness_ns(slice, node), at(slice, node).path_runs);
+      const RunSums& sums = at(slice, node);
+      if (slow[slice])
+        add(sum, slice, slowness_ns(sums, peers_[slice].common_ns()), sums.path_runs);
     }
     return sum;
-  }
-
-  // The load has all of the node's work as its base so far. Jitter is taken out of that.
-  void add_load(std::size_t slice, std::size_t node, bool slow, NodeLoad& load) const {
-    const RunSums& sums = at(slice, node);
-    if (!has_run(sums)) return;
-    const double beyond_ns = sums.work_ns - sums.runs * peers_[slice].common_ns();
-    const double charged_ns = sums.caused_ns + (slow ? slowness_ns(slice, node) : 0);
-    load.base_ns -= beyond_ns;
-    load.excess_ns += slow ? std::max(beyond_ns, charged_ns) : charged_ns;
-    load.charged_ns += charged_ns;
-    if (charged_ns <= load.most_charged_ns) return;
-    load.most_charged_ns = charged_ns;
-    load.runs = sums.runs;
-    load.path_runs = sums.path_runs;
   }
 
   // An op with no usual time yet can be a cause with all of its length. What that leaves of its
@@ -347,9 +338,14 @@ class OpJudge {
 
 }  // namespace
 
-void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
-              std::vector<NodeLoad>& loads) {
-  OpJudge(table, table.cells.size() / path.spans.size(), path).judge(standing, loads, path.members);
+double slowness_ns(const RunSums& sums, double common_ns) {
+  if (!has_run(sums)) return 0;
+  return std::max(0.0, std::min(sums.runs * (sums.usual_ns() - common_ns),
+                                sums.path_ns - sums.path_runs * common_ns));
+}
+
+OpVerdict judge_op(const OpTable& table, const JudgedPath& path, Standing& standing) {
+  return OpJudge(table, table.cells.size() / path.spans.size(), path).judge(standing, path.members);
 }
 
 }  // namespace lastin::query

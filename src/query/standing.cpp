@@ -4,13 +4,15 @@
 #include <cmath>
 #include <map>
 
+#include "query/further_runs.h"
 #include "query/op_judge.h"
+#include "query/rivals.h"
 #include "query/skipped_calls.h"
 
 namespace lastin::query {
 namespace {
 
-// Pairs of a node and an op, times slices of time. Each takes 24 bytes.
+// Pairs of a node and an op, times slices of time. Each takes 32 bytes.
 constexpr std::size_t kMostCells = 2'000'000;
 constexpr std::size_t kMostSlices = 128;
 constexpr std::size_t kMostJudgedOps = 512;
@@ -168,6 +170,7 @@ void add_totals(OpTables& tables, const Slices& slices, const TotalsWindow& wind
              const float runs = share * static_cast<float>(row.runs);
              sums.runs += runs;
              sums.work_ns += share * static_cast<float>(row.work_ns);
+             sums.wait_ns += share * static_cast<float>(row.wait_ns);
              if (window.from_ns < kRunStart.to_ns && runs > 0) table.ran_at_start = true;
              if (const std::optional<Nanos>& spread_ns = window.spreads_ns[row.op]) {
                table.spread_weight += runs;
@@ -254,7 +257,8 @@ void move_misplaced(const CauseShares& shares) {
 std::vector<Span> add_path(OpTables& tables, const Slices& slices, const CriticalPath& path,
                            std::span<const CriticalPath> beside, const LongWindows& long_windows) {
   for (auto& [hash, table] : tables) {
-    for (RunSums& sums : table.cells) sums = {sums.runs, sums.work_ns, sums.surplus_ns};
+    for (RunSums& sums : table.cells)
+      sums = {sums.runs + sums.further_runs, sums.work_ns, sums.wait_ns, sums.surplus_ns};
   }
   std::vector<Span> spans(slices.size());
   std::vector<CauseShares> all_shares;
@@ -297,18 +301,6 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   return spans;
 }
 
-// `loads` are by slice, and then by node.
-std::vector<double> sum_shadows(std::span<NodeLoad> loads, std::size_t nodes,
-                                const NodeSet& members) {
-  std::vector<double> sums_ns(nodes);
-  for (; !loads.empty(); loads = loads.subspan(nodes)) {
-    for (std::size_t node = 0; node < nodes; ++node)
-      loads[node].is_member = members.contains(static_cast<NodeId>(node));
-    std::ranges::transform(sums_ns, shadows_ns(loads.first(nodes)), sums_ns.begin(), std::plus());
-  }
-  return sums_ns;
-}
-
 }  // namespace
 
 void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
@@ -330,14 +322,13 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
                       std::clamp<std::size_t>(kMostCells / nodes / tables.size(), 1, kMostSlices),
                       in_part ? window_ns : 0);
   for (auto& [hash, table] : tables) table.cells.resize(slices.size() * nodes);
-  std::vector<NodeLoad> all_work(slices.size() * nodes);
+  std::vector<double> all_work_ns(slices.size() * nodes);
   LongWindows long_windows(slices.size() * nodes);
   totals.each_of_nodes({kRunStart, period}, [&](const TotalsWindow& window) {
     slices.spread(window, [&](std::size_t slice, float share) {
       for (const OpTotals& row : window.rows) {
         if (raw(row.node) < nodes)
-          all_work[slice * nodes + raw(row.node)].base_ns +=
-              share * static_cast<float>(row.work_ns);
+          all_work_ns[slice * nodes + raw(row.node)] += share * static_cast<float>(row.work_ns);
       }
     });
     add_totals(tables, slices, window);
@@ -345,19 +336,30 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     note_if_long(long_windows, slices, nodes, window);
   });
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
-  for (auto& [hash, table] : tables) note_surplus(table, nodes);
+  std::vector<OpTable*> all_tables;
+  for (auto& [hash, table] : tables) {
+    note_surplus(table, nodes);
+    all_tables.push_back(&table);
+  }
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
+    if (!paths[i].source().run->mpi) fold_further_runs(all_tables, spans, all_work_ns);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
-    std::vector<NodeLoad> loads = all_work;
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)
                                                : std::vector<double>(slices.size(), 1);
     Standing found{.unjudged_ops = unjudged};
+    std::vector<OpVerdict> verdicts;
     for (const auto& [hash, table] : tables)
-      judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found, loads);
-    found.shadows_ns = sum_shadows(loads, nodes, members);
+      verdicts.push_back(
+          judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found));
+    found.shadows_ns = sum_shadows_ns(paths[i], spans, verdicts, all_work_ns);
+    // The charges leave that out already.
+    for (const StandingExcess& part : found.drift_in_causes) {
+      double& shadow_ns = found.shadows_ns[raw(part.node)];
+      shadow_ns = std::max(shadow_ns - part.excess_ns, 0.0);
+    }
     take(i, std::move(found));
   }
 }
