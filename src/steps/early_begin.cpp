@@ -77,7 +77,8 @@ EarlyBegin::FirstSteps EarlyBegin::read_first_steps() const {
       first.calls.insert(call.hash());
       // The first may hold the set-up.
       if (!cut.take(calls_.role_of(call.name()), end_ns, walked) || ++turns == 1) return;
-      const Nanos start_ns = rows.columns.start_ns(at - rows.columns.first);
+      const Nanos start_ns = walked != nullptr ? end_ns - walked->duration_ns
+                                               : rows.columns.start_ns(at - rows.columns.first);
       first.work_ns.emplace_back(own_work_ns({0, call, at, start_ns, end_ns, walked}));
       first.whole = first.work_ns.size() == kTurnsOfUsualWork;
     });

@@ -129,7 +129,9 @@ TEST_P(AveragingWindow, LeavesEachStepItsOwnWork) {
     const Nanos work_ns = (n % 10 == 0 ? 21 : 6) * kMilli;
     const bool averages = n >= 40 && n <= GetParam();
     if (averages) call("main:7 > averages:4 > MPI_Allreduce", work_ns);
-    call(kCfl, averages ? 200 * kMicro : work_ns);
+    // As in any real run, the first generations are walked.
+    n < 20 ? walk(kCfl, run_of("dynamics", work_ns))
+           : call(kCfl, averages ? 200 * kMicro : work_ns);
   }
   ASSERT_EQ(end(), 2'100U);
   for (const bool named : {false, true}) {
