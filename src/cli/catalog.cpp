@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/reading.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::cli {
 
@@ -13,8 +14,11 @@ Action define_runs(CLI::App& command) {
       .add_option("--run", reading->run,
                   "Only this run, NAME or NAME@ID, or a chain of jobs such as 'exp-*'")
       ->type_name("NAME");
+  add_step_options(command, *reading);
   add_json_flag(command, reading->json);
   return [reading] {
+    if ((reading->component || reading->step_at) && !is_run_pattern(reading->run))
+      throw BadInput("only a chain of jobs is listed with its steps; name one, as in --run 'exp-*'");
     print_rows(query::experiment_runs(reading->reader(), reading->run, reading->job_opener()),
                reading->json, [](const auto& rows) {
                  return query::runs_text(rows) + query::experiment_runs_text(rows);

@@ -50,8 +50,17 @@ int run_watch(WatchFlags& flags) {
   const RunInfo run = reader.find_run(flags.run).info;
   flags.run = fmt::format("{}@{}", run.name, to_hex(run.id));
   const Nanos stalled_ns = std::llround(flags.stalled_s * 1e9);
-  query::RunWatch watch(reader, run, {stalled_ns, flags.slower_percent},
-                        [&] { return flags.main_source(); });
+  // The chosen steps may be found only after a long set-up, in which a hang must be told.
+  const bool chosen = flags.component || flags.step_at;
+  query::RunWatch watch(reader, run, {stalled_ns, flags.slower_percent}, [&, told = false]() mutable {
+    try {
+      return flags.main_source();
+    } catch (const NotFound& lack) {
+      if (chosen && !std::exchange(told, true))
+        fmt::print(stderr, "lastin: so far, {}\n", query::printable(lack.what()));
+      throw;
+    }
+  });
   const std::unique_ptr<Channel> channel = connect_to(flags.store)();
   LocalTime first_host_heard = channel->now();
   for (bool was_blind = false;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
@@ -61,8 +70,10 @@ int run_watch(WatchFlags& flags) {
       tell_event(flags, watch.new_hang());
       tell_event(flags, watch.new_slowdown());
       if (logs.empty() || !blind.empty() ? reader.find_run(flags.run).note.has_value()
-                                         : std::ranges::all_of(logs, &Progress::over))
+                                         : std::ranges::all_of(logs, &Progress::over)) {
+        if (chosen) flags.main_source();  // Or else the name was wrong, and no pace was watched.
         return 0;
+      }
       if (!run.mpi || is_first_host_heard(*channel, logs)) {
         first_host_heard = channel->now();
       } else if (channel->now() - first_host_heard >= stalled_ns) {
@@ -87,6 +98,7 @@ Action define_watch(CLI::App& command) {
   const auto flags = std::make_shared<WatchFlags>();
   add_store_options(command, flags->store);
   add_run_option(command, flags->run);
+  add_step_options(command, *flags);
   const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"h", 3'600}};
   command
       .add_option("--stalled", flags->stalled_s,

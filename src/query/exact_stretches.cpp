@@ -165,7 +165,7 @@ void cut_ends(ExactStretch& stretch, Period bounds, const Source& steps, Span sp
     for (std::size_t side = 0; side < sides.size(); ++side) {
       const Period part = sides.at(side);
       if (part.length_ns() == 0) continue;
-      GenerationPart made{record, counts};
+      GenerationPart made{record, at, counts};
       if (record.cause)
         cut_causes(made.record, excess_on_side_ns(record, sides, side, steps, span));
       cut_chain(made, part);

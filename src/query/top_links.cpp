@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "query/escape.h"
-#include "query/step_source.h"
+#include "query/exact_stretches.h"
 #include "query/sweep.h"
 #include "query/top.h"
 #include "query/windows.h"
@@ -55,6 +55,12 @@ void add_delay(const Source& source, const Delay& delay, bool by_rank, LinkCosts
   if (culprit.scope == CauseScope::node) charged_ns = add_times(charged_ns, culprit.excess_ns);
 }
 
+void add_record(const Source& source, const Record& record, bool by_rank, LinkCosts& costs) {
+  record.each_cause([&](const Cause& cause) {
+    add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, by_rank, costs);
+  });
+}
+
 bool lists_all_messages(const Summary& summary) {
   const auto tally = std::ranges::find(summary.tallies.ops, CauseKind::message, &OpTally::kind);
   if (tally == summary.tallies.ops.end()) return true;
@@ -68,11 +74,7 @@ bool lists_all_messages(const Summary& summary) {
 }
 
 void sum_links(const Source& source, Span span, int level, bool by_rank, LinkCosts& costs) {
-  const auto of_record = [&](const Record& record) {
-    record.each_cause([&](const Cause& cause) {
-      add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, by_rank, costs);
-    });
-  };
+  const auto of_record = [&](const Record& record) { add_record(source, record, by_rank, costs); };
   const auto of_summary = [&](const Summary& summary) {
     if (!lists_all_messages(summary))
       return sum_links(source, span_of(summary.block), summary.block.level - 1, by_rank, costs);
@@ -87,14 +89,16 @@ void sum_links(const Source& source, Span span, int level, bool by_rank, LinkCos
   sweep.run(source, span);
 }
 
-LinkCosts links_in(const Source& source, Span span, bool by_rank) {
+LinkCosts links_in(const ExactStretch& stretch, bool by_rank) {
+  const Source& source = stretch.source;
   const auto sum = [&](Span part) {
     LinkCosts costs;
     sum_links(source, part, kTopLevel, by_rank, costs);
     return costs;
   };
   LinkCosts all;
-  for (const LinkCosts& part : sums_of_parts(span, sum)) {
+  for (const GenerationPart& part : stretch.parts) add_record(source, part.record, by_rank, all);
+  for (const LinkCosts& part : sums_of_parts(stretch.whole, sum)) {
     for (const auto& [key, cost] : part) all[key].add(cost);
   }
   return all;
@@ -116,16 +120,15 @@ LinkCost numbered(LinkCost cost) {
 }
 
 // A step's causes leave out what is in every step, so its generations' are summed.
-LinkCosts links_of(const Source& source, Range range, Span span, bool by_rank) {
+LinkCosts links_of(const Source& source, Span span, bool by_rank) {
   LinkCosts all;
   if (span.empty()) return all;
-  for (const Stretch& stretch : stretches_of(source, range)) {
-    const Span generations = resolve(stretch.source, stretch.range).settled;
+  for (const ExactStretch& stretch : exact_stretches(source, span)) {
     const auto numbering =
-        std::make_shared<Numbering::element_type>([&source, span, stretch](const Blame& blame) {
-          return source.log.holds_steps() ? in_steps(blame, stretch.source, source, span) : blame;
+        std::make_shared<Numbering::element_type>([&source, span, of = stretch.source](const Blame& blame) {
+          return source.log.holds_steps() ? in_steps(blame, of, source, span) : blame;
         });
-    for (const auto& [key, cost] : links_in(stretch.source, generations, by_rank)) {
+    for (const auto& [key, cost] : links_in(stretch, by_rank)) {
       LinkCost& sum = all[key];
       sum.parts.emplace_back(numbering, cost.blame);
       sum.add(cost);
@@ -262,7 +265,7 @@ WorstLinks worst_links(std::span<const Source> sources, const TopOptions& option
     if (result.doubt.empty()) result.doubt = window.doubt;
     // One message may have held up several barriers.
     for (const auto& [key, cost] :
-         links_of(source, options.range, window.settled, options.by == By::node)) {
+         links_of(source, window.settled, options.by == By::node)) {
       LinkCost& most = costs.try_emplace(key, cost).first->second;
       if (cost.blame.excess_ns > most.blame.excess_ns) most = cost;
     }

@@ -89,7 +89,7 @@ std::optional<TotalsWindow> without_sliver(std::string_view piece,
   TotalsWindow window = decode_totals(piece);
   double outside_ns = 0;
   for (const GenerationPart& part : outside) {
-    if (!part.counts || !span_in(window).holds(part.record.generation)) continue;
+    if (!span_in(window).holds(part.of)) continue;
     if (part.record.cause) return std::nullopt;
     outside_ns += static_cast<double>(part.record.duration_ns);
   }
@@ -271,7 +271,7 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
   for (const GenerationPart& part : stretches[0].parts) {
     add_sums(part);
     const auto has_it = [&](Span span) {
-      return part.counts && span.holds(part.record.generation);
+      return span.holds(part.of);
     };
     if (std::ranges::none_of(in_stored, has_it)) add_window(part, stored);
   }
@@ -303,7 +303,7 @@ void CriticalPath::add_window(const GenerationPart& part, std::span<const Piece>
   if (const auto& run = part.unended) --shares.at(mpi_kind(run->op), run->node, run->op).runs;
   shares.add_like(like, &PathShare::folded_ns, folded_ns);
   window.count(record.generation, record.triggered_ns, record.duration_ns);
-  around_.push_back(window.take(source_.barrier()));
+  cut_.emplace_back(window.take(source_.barrier()), part.of);
 }
 
 void CriticalPath::add_sums(const GenerationPart& part) {
@@ -386,44 +386,54 @@ std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period a
   return paths;
 }
 
-void CriticalPath::take_last_delays(TotalsWindow& window, const TakeWindow& take) const {
+void CriticalPath::take_delays(TotalsWindow& window, Generation last, const TakeWindow& take) const {
   std::vector<PathTotals>& rows = window.path->rows;
   if (std::ranges::none_of(rows, [](const PathTotals& row) { return row.caused_ns > 0; })) return;
-  const auto split_off = [&](const Record& record) {
-    for (const TimedCharge& charge : timed_charges(record, source_.run->mpi)) {
-      const auto row =
-          std::ranges::find_if(rows, [&, &who = charge.culprit](const PathTotals& one) {
-            return one.caused_ns > 0 && one.node == who.node && window.ops[one.op] == who.op &&
-                   is_charged_to_node(who.kind, who.scope);
-          });
-      if (row == rows.end() || charge.folded) continue;
-      const Nanos part_ns = std::min(row->caused_ns, charge.culprit.excess_ns);
-      row->caused_ns -= part_ns;
-      const Period booked = totals_->window_at(row->node, charge.period.to_ns);
-      TotalsWindow own{booked.from_ns, booked.to_ns, {window.ops[row->op]}};
-      own.path = {source_.barrier(),
-                  record.generation,
-                  0,
-                  {window.path->kinds[row->op]},
-                  {{.node = row->node, .caused_ns = part_ns}}};
-      take(own);
-    }
+  const auto take_apart = [&](Period period, std::vector<PathTotals> delays) {
+    TotalsWindow own{period.from_ns, period.to_ns, window.ops};
+    own.path = {source_.barrier(), last, 0, window.path->kinds, std::move(delays)};
+    take(own);
   };
-  const Span span = span_in(window);
-  Sweep{
-      .level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = split_off}
-      .run(source_, resolve(source_, {span.last(), span.last()}).settled);
+  const auto of_last = [&](const Record& record) {
+    bool all_placed = true;
+    for (const TimedCharge& charge : timed_charges(record, source_.run->mpi)) {
+      const Culprit& who = charge.culprit;
+      const auto row = std::ranges::find_if(rows, [&](const PathTotals& one) {
+        return one.caused_ns > 0 && one.node == who.node && window.ops[one.op] == who.op;
+      });
+      if (row == rows.end() || !is_charged_to_node(who.kind, who.scope)) continue;
+      all_placed = all_placed && !charge.folded;
+      if (charge.folded) continue;
+      const Nanos part_ns = std::min(row->caused_ns, who.excess_ns);
+      row->caused_ns -= part_ns;
+      take_apart(totals_->window_at(row->node, charge.period.to_ns),
+                 {{.node = row->node, .op = row->op, .caused_ns = part_ns}});
+    }
+    const Period before{window.from_ns, add_times(record.triggered_ns, -record.duration_ns)};
+    if (!all_placed || before.length_ns() == 0) return;
+    std::vector<PathTotals> earlier;
+    for (PathTotals& row : rows) {
+      if (row.caused_ns > 0)
+        earlier.push_back({.node = row.node, .op = row.op, .caused_ns = std::exchange(row.caused_ns, 0)});
+    }
+    take_apart(before, std::move(earlier));
+  };
+  const Sweep sweep{.level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = of_last};
+  sweep.run(source_, resolve(source_, {last, last}).settled);
 }
 
 void CriticalPath::each_window(const TakeWindow& take,
                                const std::function<bool(Period)>& is_divided) const {
   const auto give = [&](TotalsWindow window) {
-    if (is_divided && is_divided(Period::of(window)) && whole_.holds(span_in(window).last()))
-      take_last_delays(window, take);
+    if (is_divided && is_divided(Period::of(window))) take_delays(window, span_in(window).last(), take);
     take(window);
   };
   for (const Piece* piece : inside_) give(decode_totals(piece->bytes));
   std::ranges::for_each(around_, give);
+  for (auto [window, generation] : cut_) {
+    if (is_divided) take_delays(window, generation, take);
+    take(window);
+  }
   Generation next = span_.end;
   for (const CriticalPath& later : later_) {
     later.each_window(

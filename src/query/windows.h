@@ -103,9 +103,9 @@ class CriticalPath {
                               int level = kTopLevel) const;
   // The paths of the barrier's other generations in a longer period.
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
-  // In no order. Each has a `path`. A window ends with the first generation past its time, so that
-  // one's delays often end in the nodes' next windows. If the caller is to divide it by time, those
-  // come apart, each with the time of the node's window and no generations.
+  // In no order. Each has a `path`. A window ends with the first generation past its time, which a
+  // delay can make long. If the caller is to divide it by time, its delays come apart, as windows of
+  // no generations that lie where the nodes' totals have them.
   void each_window(const TakeWindow& take,
                    const std::function<bool(Period)>& is_divided = {}) const;
 
@@ -120,7 +120,7 @@ class CriticalPath {
   static PathShares shares_like(Span span, std::span<const Piece> stored);
   void add_sums(const GenerationPart& part);
   void add_window(const GenerationPart& part, std::span<const Piece> stored);
-  void take_last_delays(TotalsWindow& window, const TakeWindow& take) const;
+  void take_delays(TotalsWindow& window, Generation last, const TakeWindow& take) const;
   void fill_in(Span span, std::span<const Piece> stored);
   void read_records(Span span, const PathShares& like);
 
@@ -133,6 +133,7 @@ class CriticalPath {
   Period period_;
   std::vector<const Piece*> inside_;
   std::vector<TotalsWindow> around_;
+  std::vector<std::pair<TotalsWindow, Generation>> cut_;  // A part of each of those generations.
   std::vector<CriticalPath> outside_;  // The rest of the generations that are cut, if any are.
   std::vector<CriticalPath> later_;    // On the barriers that the steps moved to.
 };

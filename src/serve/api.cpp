@@ -225,7 +225,7 @@ Response exported_ranks(const Call& call) {
   return {.type = csv ? "text/csv" : "application/x-ndjson",
           .stream = std::bind_front(
               query::export_ranks, experiment ? *experiment : query::alone(call.source()),
-              call.range(), csv ? query::TableFormat::csv : query::TableFormat::json),
+              call.range(), csv ? query::TableFormat::csv : query::TableFormat::json, call.text("component")),
           .download_as =
               experiment ? "experiment-ranks." + format : file_name(call, "-ranks." + format)};
 }

@@ -28,6 +28,13 @@ def test_the_slower_component_is_named_everywhere(lastin, coupled, page, tmp_pat
     assert len(lastin.json("list", "step", "--component", "ocean")) == rows[1]["steps"] == 40
     assert rows[0]["steps"] == 160
     assert "atmosphere, ocean" in lastin.refused("top", "--component", "ice")
+    table = lastin.json("export", "--by", "rank", "--component", "atmosphere")
+    assert {row["node"] for row in table} == {1, 2}
+    assert lastin.json("runs", "--run", "a*", "--component", "ocean")[0]["saved_steps"] == 40
+    assert "chain of jobs" in lastin.refused("runs", "--component", "ocean")
+    assert lastin.json("watch", "--component", "ocean") == []
+    assert "atmosphere, ocean" in lastin.run("watch", "--component", "ice", status=2).stderr
+    assert "same flags" in lastin.run("why", "step", 99, "--component", "ocean").stdout
     assert "give `step`" in lastin.refused("top", "ocean", "--component", "ocean")
 
     _, url = serve(lastin)
@@ -35,6 +42,8 @@ def test_the_slower_component_is_named_everywhere(lastin, coupled, page, tmp_pat
     assert requests.get(f"{steps}/profile?by=component", timeout=60).json()["rows"] == rows
     assert [requests.get(f"{steps}/generations/7?component=ocean", timeout=60).json()] == (
         lastin.json("why", "step", 7, "--component", "ocean"))
+    exported = requests.get(f"{steps}/export?by=rank&component=ocean", timeout=60).text
+    assert exported == lastin.run("export", "--by", "rank", "--component", "ocean").stdout
     lastin.run("report", "--output", tmp_path / "report.html")
     for address in (tmp_path / "report.html").as_uri(), url:
         page.open(address)

@@ -40,6 +40,12 @@ def test_a_time_leads_to_a_step_of_an_experiment(lastin, model, page):
     page.shows(".story h1", "Step 150 took")
 
 
+def test_a_comparison_of_two_jobs_lets_go_of_a_range_that_one_lacks(lastin, model, page):
+    page.open(serve_restarts(lastin, model), "overview", run="exp-2", **{"from": 300, "to": 350})
+    page.click("nav a", "Compare")
+    page.shows(".figures", "of 200 ", "of 210 ")
+
+
 def simulate(lastin, run, workload):
     lastin.run("replay", lastin.workload(workload), "--simulate", "--run", run)
 

@@ -36,6 +36,25 @@ TEST(TopLinks, ALinkThatIsSlowFromTheStartNamesItsHost) {
   EXPECT_NEAR(host["lost_ns"], 1'200 * kLostInAStepNs, 24 * kLostInAStepNs);
 }
 
+// Each step's message follows its sum, in a generation that lies mostly in the next step.
+TEST(TopLinks, AMarkedRangeHoldsOnlyItsOwnSlowMessages) {
+  using mpi_sim::Verb;
+  mpi_sim::Scenario scenario = ring_with_slow_host(50, true);
+  scenario.steps = 100;
+  scenario.step = {{Verb::allreduce, 100 * kMilli},
+                   {.verb = Verb::sendrecv, .work_ns = kMilli, .bytes = 1 << 18}};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step)
+    scenario.marks.insert({2 * step, {step}});
+  SimulatedStore store;
+  const auto sources = open_barriers(store.record(mpi_sim::Execution(scenario)), "", "");
+  for (const auto& [from, slow_steps] : {std::pair(46, 1), {60, 5}}) {
+    Nanos lost_ns = 0;
+    for (const Json& row : top(sources, {By::link, {Generation(from), Generation(from + 4)}}).items)
+      lost_ns += row["lost_ns"].get<Nanos>();
+    EXPECT_NEAR(lost_ns, slow_steps * kLostInAStepNs, kLostInAStepNs / 4) << from;
+  }
+}
+
 void expect_charged_its_cost(mpi_sim::Scenario scenario, const mpi_sim::SlowHost& fault) {
   const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
   scenario.slow_host = fault;

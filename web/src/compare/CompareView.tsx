@@ -23,6 +23,8 @@ import { changed, redirect, Route } from "../route";
 // A change of less than this share of a step is not coloured, or noise would look like news.
 const NEGLIGIBLE = 0.001;
 
+const LACKS_RANGE = " in that range; choose another";
+
 type Row = Comparison["ops" | "nodes"][number];
 
 function ChangeTable(props: {
@@ -144,6 +146,11 @@ export function CompareView({ place, route, live, run, runs }: ViewProps): JSX.E
     pinned ? api.compare(place, { before, ...rangeOf(route), limit }) : undefined,
     live || other?.state === "open",
   );
+  // The jobs of a chain have few steps in common, so a range that one lacks gives way to all.
+  const lacksRange = asked.error?.includes(LACKS_RANGE) === true;
+  useEffect(() => {
+    if (lacksRange) redirect(route, { from: null, to: null });
+  });
   const unknown = !run ? place.run : named !== null && !other ? named : undefined;
   if (unknown !== undefined) return <DeadEnd text={`The store has no run named “${unknown}”.`} />;
   if (!paired)
