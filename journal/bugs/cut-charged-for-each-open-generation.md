@@ -12,4 +12,4 @@ Repeated 4 of 4 times. The control, one step ahead, charges the cut once.
 
 **Wrong guess.** The first generator cut a node off from all others, and never showed it: the cause was then put on that node, whose repeats were already taken out.
 
-**Test.** `GeneratedCharges.PausesAndCutsUnderAnyBarriers`, of whose 24 seeds 8 failed, in `tests/query/charges_test.cpp`.
+**Test.** `GeneratedCharges.PausesAndCutsUnderAnyBarriers`, of whose first 24 seeds 8 failed, in `tests/query/charges_test.cpp`.

@@ -18,7 +18,8 @@ Action define_runs(CLI::App& command) {
   add_json_flag(command, reading->json);
   return [reading] {
     if ((reading->component || reading->step_at) && !is_run_pattern(reading->run))
-      throw BadInput("only a chain of jobs is listed with its steps; name one, as in --run 'exp-*'");
+      throw BadInput(
+          "only a chain of jobs is listed with its steps; name one, as in --run 'exp-*'");
     print_rows(query::experiment_runs(reading->reader(), reading->run, reading->job_opener()),
                reading->json, [](const auto& rows) {
                  return query::runs_text(rows) + query::experiment_runs_text(rows);

@@ -31,7 +31,8 @@ Action define_export(CLI::App& command) {
       const auto experiment = flags->experiment();
       query::export_ranks(experiment ? *experiment : query::alone(flags->main_source()),
                           flags->range,
-                          flags->json ? query::TableFormat::json : query::TableFormat::csv, flags->component, print);
+                          flags->json ? query::TableFormat::json : query::TableFormat::csv,
+                          flags->component, print);
     } else if (flags->barrier.empty() || flags->format.empty()) {
       throw BadInput("BARRIER and --format are required, or --by rank; see `lastin export --help`");
     } else if (flags->format == "csv") {

@@ -52,15 +52,16 @@ int run_watch(WatchFlags& flags) {
   const Nanos stalled_ns = std::llround(flags.stalled_s * 1e9);
   // The chosen steps may be found only after a long set-up, in which a hang must be told.
   const bool chosen = flags.component || flags.step_at;
-  query::RunWatch watch(reader, run, {stalled_ns, flags.slower_percent}, [&, told = false]() mutable {
-    try {
-      return flags.main_source();
-    } catch (const NotFound& lack) {
-      if (chosen && !std::exchange(told, true))
-        fmt::print(stderr, "lastin: so far, {}\n", query::printable(lack.what()));
-      throw;
-    }
-  });
+  query::RunWatch watch(
+      reader, run, {stalled_ns, flags.slower_percent}, [&, told = false]() mutable {
+        try {
+          return flags.main_source();
+        } catch (const NotFound& lack) {
+          if (chosen && !std::exchange(told, true))
+            fmt::print(stderr, "lastin: so far, {}\n", query::printable(lack.what()));
+          throw;
+        }
+      });
   const std::unique_ptr<Channel> channel = connect_to(flags.store)();
   LocalTime first_host_heard = channel->now();
   for (bool was_blind = false;; std::this_thread::sleep_for(std::chrono::seconds(1))) {

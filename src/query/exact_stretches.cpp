@@ -34,11 +34,22 @@ constexpr std::size_t kInside = 1;
 std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, std::size_t wanted,
                                      const Source& steps, Span span) {
   const Period whole = time_taken(record);
-  const auto length_ns = [&](std::size_t side) {
-    return static_cast<double>(sides.at(side).length_ns());
-  };
   std::vector<const Cause*> causes;
   record.each_cause([&](const Cause& cause) { causes.push_back(&cause); });
+  std::vector<std::array<double, 3>> room_ns(causes.size());  // That its runs took on each side.
+  std::vector<double> by_chain_ns(causes.size());
+  for (const TimedCharge& charge : timed_charges(record, true)) {
+    for (std::size_t side = 0; side < sides.size(); ++side) {
+      Period part = sides.at(side);
+      if (part.length_ns() == 0) continue;
+      // Another component's delay from before the generation holds up its first part.
+      if (part.from_ns == whole.from_ns) part.from_ns = 0;
+      room_ns.at(charge.cause).at(side) +=
+          static_cast<double>(charge.widest.within(part).length_ns());
+      if (side == wanted)
+        by_chain_ns.at(charge.cause) += static_cast<double>(charge.part_in_ns(part));
+    }
+  }
   std::vector<std::array<double, 3>> listed_ns(causes.size());
   const auto add_listed = [&](const Record& step) {
     const std::size_t side = step.generation < span.from ? 0 : step.generation < span.end ? 1 : 2;
@@ -46,7 +57,8 @@ std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, s
       for (std::size_t i = 0; i < causes.size(); ++i) {
         if (!same_culprit(own, *causes[i])) continue;
         double& sum_ns = listed_ns[i].at(side);
-        sum_ns = std::clamp(sum_ns + static_cast<double>(own.excess_ns()), 0.0, length_ns(side));
+        sum_ns =
+            std::clamp(sum_ns + static_cast<double>(own.excess_ns()), 0.0, room_ns[i].at(side));
       }
     });
   };
@@ -58,22 +70,17 @@ std::vector<Nanos> excess_on_side_ns(const Record& record, const Sides& sides, s
   Sweep{.level = kEntriesOnly, .walked_only = true, .saved = add_listed}.run(
       steps, {first ? first->generation : touched.end, touched.end});
 
-  Period part = sides.at(wanted);
-  // Another component's delay from before the generation holds up its first part.
-  if (part.from_ns == whole.from_ns) part.from_ns = 0;
-  std::vector<double> by_chain_ns(causes.size());
-  for (const TimedCharge& charge : timed_charges(record, true))
-    by_chain_ns.at(charge.cause) += static_cast<double>(charge.part_in_ns(part));
   std::vector<Nanos> parts_ns;
   for (std::size_t i = 0; i < causes.size(); ++i) {
     const double excess_ns = std::max(static_cast<double>(causes[i]->excess_ns()), 1.0);
     if (follows_set_up)
       listed_ns[i][0] =
-          std::clamp(excess_ns - listed_ns[i][1] - listed_ns[i][2], 0.0, length_ns(0));
+          std::clamp(excess_ns - listed_ns[i][1] - listed_ns[i][2], 0.0, room_ns[i][0]);
     const double in_steps_ns = std::reduce(listed_ns[i].begin(), listed_ns[i].end());
     const double share = listed_ns[i].at(wanted) / std::max(in_steps_ns, excess_ns) +
                          std::max(1 - in_steps_ns / excess_ns, 0.0) * by_chain_ns[i] / excess_ns;
-    parts_ns.push_back(std::llround(std::min(share * excess_ns, length_ns(wanted))));
+    parts_ns.push_back(
+        std::min<Nanos>(std::llround(share * excess_ns), sides.at(wanted).length_ns()));
   }
   return parts_ns;
 }

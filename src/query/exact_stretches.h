@@ -8,7 +8,7 @@ namespace lastin::query {
 
 // The parts of one generation in adjacent ranges add up to it.
 struct GenerationPart {
-  Record record;  // With the time, the causes and the links of that part, and a number in `span`.
+  Record record;    // With the time, the causes and the links of that part, and a number in `span`.
   Generation of{};  // Its own number.
   bool counts = false;          // That is one of the span's.
   std::optional<Link> unended;  // A run that ends after it, and is counted there.

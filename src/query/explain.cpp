@@ -40,8 +40,10 @@ std::string headline(const Source& source, const Answer& answer) {
     return fmt::format("{} happened, but its record was dropped: {}.", subject, answer.reason.text);
   }
   if (answer.state == State::pending && source.log.holds_steps()) {
-    return fmt::format("{} is pending: {}. With the same flags, `lastin why {} {}` says what was taken for a step.",
-                       subject, answer.reason.text, source.barrier(), raw(source.log.info.first));
+    return fmt::format(
+        "{} is pending: {}. With the same flags, `lastin why {} {}` says what was taken for a "
+        "step.",
+        subject, answer.reason.text, source.barrier(), raw(source.log.info.first));
   }
   if (answer.state == State::pending)
     return fmt::format("{} is pending: {}.", subject, answer.reason.text);

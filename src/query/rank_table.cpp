@@ -1,6 +1,6 @@
+#include "query/rank_table.h"
 #include "query/components.h"
 #include "query/profile.h"
-#include "query/rank_table.h"
 
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
@@ -160,8 +160,8 @@ Experiment alone(const Source& source) {
   return {.jobs = {{source.run->name, source, window.all}}, .doubt = window.doubt};
 }
 
-void export_ranks(const Experiment& experiment, Range range, TableFormat format, const std::optional<std::string>& component,
-                  const Write& write) {
+void export_ranks(const Experiment& experiment, Range range, TableFormat format,
+                  const std::optional<std::string>& component, const Write& write) {
   // One zone throughout, since pandas takes a column with two for text.
   const std::time_t zone_s =
       local_calendar(experiment.jobs[0].source.run->started_unix_ns / kSecond).tm_gmtoff;
@@ -182,7 +182,8 @@ void export_ranks(const Experiment& experiment, Range range, TableFormat format,
     const StepsByTime steps(source, resolve(source, {}).settled, windows);
     const std::optional<Nanos> start_ns = set_up_ns(*source.reader, *source.run);
     const RunOwner owner = owner_of(*source.reader, *source.run);
-    const NodeSet ranks = component ? ranks_of_component(*source.reader, *source.run, *component) : all_nodes(*source.run);
+    const NodeSet ranks = component ? ranks_of_component(*source.reader, *source.run, *component)
+                                    : all_nodes(*source.run);
     for (const RankWindow& one : windows) {
       if (!ranks.contains(one.node)) continue;
       const Span span = steps.during(one.period);

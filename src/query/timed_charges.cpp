@@ -22,6 +22,7 @@ struct ListedRun {
   Nanos left_ns;  // Of its excess, what no cause has been given yet.
   Period period;  // That lies at its end.
   bool folded;
+  Period widest = period;
 
   [[nodiscard]] bool may_be_of(const Cause& cause) const {
     return kind == cause.kind && (node == cause.node || !cause.charged_to_node()) &&
@@ -62,17 +63,18 @@ class Placer {
   void place(const Cause& cause, std::uint8_t index, std::vector<TimedCharge>& charges) {
     Nanos left_ns = cause.excess_ns();
     OpId own_id = cause.op_id;
-    const auto add = [&](Nanos part_ns, OpId run, Period period, bool folded) {
+    const auto add = [&](Nanos part_ns, OpId run, Period period, Period widest, bool folded) {
       Culprit culprit = Culprit::of(cause);
       culprit.excess_ns = part_ns;
-      charges.push_back({culprit, cause.peer, run, period, folded, index});
+      charges.push_back({culprit, cause.peer, run, period, widest, folded, index});
       left_ns -= part_ns;
       if (run == own_id) own_id = {};
     };
     if (left_ns <= 0) return;
     if (!links_.empty() && is_on_way_up(cause)) {
       const Nanos to_ns = std::min(add_times(arrived_ns_, left_ns), whole_.to_ns);
-      return add(left_ns, own_id, {std::exchange(arrived_ns_, to_ns), to_ns}, false);
+      const Period way_up{std::exchange(arrived_ns_, to_ns), to_ns};
+      return add(left_ns, own_id, way_up, way_up, false);
     }
     const Link* worst = cause.link && *cause.link < links_.size() ? &links_[*cause.link] : nullptr;
     for (const bool is_worst : {true, false}) {
@@ -85,10 +87,12 @@ class Placer {
         if (!run.folded && cause.state != ThreadState::stopped)
           period.from_ns = run.period.to_ns = earlier_by(period.to_ns, part_ns);
         const OpId stall_id = is_worst ? own_id : OpId{};
-        add(part_ns, run.kind == CauseKind::op ? run.link->op_id : stall_id, period, run.folded);
+        add(part_ns, run.kind == CauseKind::op ? run.link->op_id : stall_id, period, run.widest,
+            run.folded);
       }
     }
-    if (left_ns > 0) add(left_ns, own_id, unlisted_.value_or(whole_), true);
+    if (left_ns > 0)
+      add(left_ns, own_id, unlisted_.value_or(whole_), unlisted_.value_or(whole_), true);
   }
 
  private:

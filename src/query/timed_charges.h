@@ -12,7 +12,9 @@ struct TimedCharge {
   OpId run{};  // Not zero if it is that of one run, which other barriers' chains may list too.
   // As long as the excess, if the chain tells when that was. Otherwise it lay somewhere inside.
   Period period;
-  bool folded = false;  // Then that is the stretch of the path whose links the chain does not list.
+  Period widest;  // All of its run. A run is overdue at its end, but may have lost the time sooner.
+  bool folded =
+      false;  // Then both are the stretch of the path whose links the chain does not list.
   std::uint8_t cause = 0;  // Its place among the record's.
 
   // How much of it lies in the other period, if it is spread evenly.

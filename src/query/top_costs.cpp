@@ -635,6 +635,21 @@ void limit_gains_by_servers(std::span<const ComponentTimes> all, std::span<const
   }
 }
 
+// In a pipeline a delay begins before the generation that it holds up, which lost only the rest.
+void fit_into_range(std::span<const Source> sources, Range range, std::map<Who, Cost>& costs) {
+  if (costs.empty() || (!range.from && !range.to)) return;
+  const std::vector<Window> windows = resolve_all(sources, range);
+  const std::size_t main = main_barrier(windows);
+  const Nanos elapsed_ns = period_of(sources[main], windows[main].settled).length_ns();
+  for (auto& [who, cost] : costs) {
+    if (cost.source != &sources[main] || cost.lost_ns <= elapsed_ns) continue;
+    cost.shadow_ns = std::max<Nanos>(elapsed_ns - cost.gain_ns(), 0);
+    cost.lost_ns = elapsed_ns;
+    cost.drift_ns = std::min(cost.drift_ns, elapsed_ns);
+    cost.standing_ns = std::min(cost.standing_ns, elapsed_ns - cost.drift_ns);
+  }
+}
+
 // Returns Ranking::pace.
 std::string add_coupling(const Source& source, const TopOptions& options,
                          std::map<Who, Cost>& costs) {
@@ -675,6 +690,7 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
   } catch (const Unsure& error) {
     result.doubt = error.what();
   }
+  fit_into_range(sources, options.range, costs);
   std::vector<CostRow> rows(costs.begin(), costs.end());
   std::ranges::stable_sort(rows, std::greater(),
                            [](const auto& row) { return row.second.lost_ns; });

@@ -124,8 +124,8 @@ LinkCosts links_of(const Source& source, Span span, bool by_rank) {
   LinkCosts all;
   if (span.empty()) return all;
   for (const ExactStretch& stretch : exact_stretches(source, span)) {
-    const auto numbering =
-        std::make_shared<Numbering::element_type>([&source, span, of = stretch.source](const Blame& blame) {
+    const auto numbering = std::make_shared<Numbering::element_type>(
+        [&source, span, of = stretch.source](const Blame& blame) {
           return source.log.holds_steps() ? in_steps(blame, of, source, span) : blame;
         });
     for (const auto& [key, cost] : links_in(stretch, by_rank)) {
@@ -264,8 +264,7 @@ WorstLinks worst_links(std::span<const Source> sources, const TopOptions& option
     const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
     // One message may have held up several barriers.
-    for (const auto& [key, cost] :
-         links_of(source, window.settled, options.by == By::node)) {
+    for (const auto& [key, cost] : links_of(source, window.settled, options.by == By::node)) {
       LinkCost& most = costs.try_emplace(key, cost).first->second;
       if (cost.blame.excess_ns > most.blame.excess_ns) most = cost;
     }

@@ -270,9 +270,7 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
   fill_in(settled, stored);
   for (const GenerationPart& part : stretches[0].parts) {
     add_sums(part);
-    const auto has_it = [&](Span span) {
-      return span.holds(part.of);
-    };
+    const auto has_it = [&](Span span) { return span.holds(part.of); };
     if (std::ranges::none_of(in_stored, has_it)) add_window(part, stored);
   }
   if (stretches[0].outside.empty()) return;
@@ -386,7 +384,8 @@ std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period a
   return paths;
 }
 
-void CriticalPath::take_delays(TotalsWindow& window, Generation last, const TakeWindow& take) const {
+void CriticalPath::take_delays(TotalsWindow& window, Generation last,
+                               const TakeWindow& take) const {
   std::vector<PathTotals>& rows = window.path->rows;
   if (std::ranges::none_of(rows, [](const PathTotals& row) { return row.caused_ns > 0; })) return;
   const auto take_apart = [&](Period period, std::vector<PathTotals> delays) {
@@ -414,18 +413,21 @@ void CriticalPath::take_delays(TotalsWindow& window, Generation last, const Take
     std::vector<PathTotals> earlier;
     for (PathTotals& row : rows) {
       if (row.caused_ns > 0)
-        earlier.push_back({.node = row.node, .op = row.op, .caused_ns = std::exchange(row.caused_ns, 0)});
+        earlier.push_back(
+            {.node = row.node, .op = row.op, .caused_ns = std::exchange(row.caused_ns, 0)});
     }
     take_apart(before, std::move(earlier));
   };
-  const Sweep sweep{.level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = of_last};
+  const Sweep sweep{
+      .level = kEntriesOnly, .detail = Detail::with_chains, .walked_only = true, .saved = of_last};
   sweep.run(source_, resolve(source_, {last, last}).settled);
 }
 
 void CriticalPath::each_window(const TakeWindow& take,
                                const std::function<bool(Period)>& is_divided) const {
   const auto give = [&](TotalsWindow window) {
-    if (is_divided && is_divided(Period::of(window))) take_delays(window, span_in(window).last(), take);
+    if (is_divided && is_divided(Period::of(window)))
+      take_delays(window, span_in(window).last(), take);
     take(window);
   };
   for (const Piece* piece : inside_) give(decode_totals(piece->bytes));

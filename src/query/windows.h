@@ -104,8 +104,8 @@ class CriticalPath {
   // The paths of the barrier's other generations in a longer period.
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
   // In no order. Each has a `path`. A window ends with the first generation past its time, which a
-  // delay can make long. If the caller is to divide it by time, its delays come apart, as windows of
-  // no generations that lie where the nodes' totals have them.
+  // delay can make long. If the caller is to divide it by time, its delays come apart, as windows
+  // of no generations that lie where the nodes' totals have them.
   void each_window(const TakeWindow& take,
                    const std::function<bool(Period)>& is_divided = {}) const;
 

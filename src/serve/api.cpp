@@ -222,12 +222,13 @@ Response exported_ranks(const Call& call) {
   if (format != "csv" && format != "json") throw BadInput("with by, format must be csv or json");
   const bool csv = format == "csv";
   const auto experiment = call.experiment();
-  return {.type = csv ? "text/csv" : "application/x-ndjson",
-          .stream = std::bind_front(
-              query::export_ranks, experiment ? *experiment : query::alone(call.source()),
-              call.range(), csv ? query::TableFormat::csv : query::TableFormat::json, call.text("component")),
-          .download_as =
-              experiment ? "experiment-ranks." + format : file_name(call, "-ranks." + format)};
+  return {
+      .type = csv ? "text/csv" : "application/x-ndjson",
+      .stream = std::bind_front(
+          query::export_ranks, experiment ? *experiment : query::alone(call.source()), call.range(),
+          csv ? query::TableFormat::csv : query::TableFormat::json, call.text("component")),
+      .download_as =
+          experiment ? "experiment-ranks." + format : file_name(call, "-ranks." + format)};
 }
 
 Response exported(const Call& call) {

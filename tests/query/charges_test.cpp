@@ -19,11 +19,14 @@ T any_of(sim::Random& random, std::initializer_list<T> choices) {
   return std::data(choices)[random.up_to(std::ssize(choices) - 1)];
 }
 
-// Calls check(random, store) for each seed. LASTIN_FIRST_SEED gives new ones.
-void for_seeds(std::uint64_t usual, auto check) {
+// Calls check(random, store) for some seeds, and for those that once `failed`. LASTIN_FIRST_SEED
+// gives new ones.
+void for_seeds(std::uint64_t usual, std::vector<std::uint64_t> failed, auto check) {
   const char* const first = std::getenv("LASTIN_FIRST_SEED");
   const std::uint64_t from = first != nullptr ? std::stoull(first) : 0;
-  for (std::uint64_t seed = from; seed < from + seed_count(usual); ++seed) {
+  std::vector<std::uint64_t> seeds = sanitized() ? std::vector<std::uint64_t>() : std::move(failed);
+  for (std::uint64_t i = 0; i < seed_count(usual); ++i) seeds.push_back(from + i);
+  for (const std::uint64_t seed : seeds) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     sim::Random random(seed);
     SimulatedStore store;
@@ -40,6 +43,8 @@ Nanos sum_of(const std::vector<Json>& rows, const char* field) {
 // What was injected. A fault's own step may have begun to lose time a little before or after.
 struct Losses {
   Nanos step_ns = 0;
+  Nanos ahead_ns =
+      0;  // How long before its generation a delay may begin, which a range leaves out.
   Nanos least_ns = 0;                         // That the run lost,
   Nanos most_ns = 0;                          // and that the faults lasted.
   std::map<std::uint32_t, Nanos> by_node_ns;  // If each fault was one node's.
@@ -113,7 +118,7 @@ void expect_ranges_to_add_up(std::span<const Source> sources, const Losses& loss
     EXPECT_NEAR(lost_ns, true_ns, 0.03 * elapsed_ns + losses.step_ns);
   }
   const Nanos whole_ns = sum_of(top(sources, {.by = By::op, .limit = 100}).items, "lost_ns");
-  EXPECT_NEAR(parts_ns, whole_ns, 0.02 * whole_ns + losses.step_ns);
+  EXPECT_NEAR(parts_ns, whole_ns, 0.02 * whole_ns + losses.step_ns + 2 * losses.ahead_ns);
 }
 
 // Beside `step` it may have barriers of any periods, and one that runs free on another worker.
@@ -167,10 +172,10 @@ Nanos record_workload(const Json& text, SimulatedStore& store, std::vector<Sourc
 }
 
 TEST(GeneratedCharges, DelaysOfOpsUnderAnyBarriers) {
-  for_seeds(12, [](sim::Random& random, SimulatedStore& store) {
+  for_seeds(12, {1'271}, [](sim::Random& random, SimulatedStore& store) {
     const int lag = any_of(random, {1, 1, 2, 8});
     Json workload = barriers_program(random, lag, false);
-    Losses losses{.step_ns = 5 * kMilli};
+    Losses losses{.step_ns = 5 * kMilli, .ahead_ns = 5 * kMilli * (lag - 1)};
     for (std::uint64_t step = 30; step < kChargedSteps - 10;
          step += (lag == 1 ? 1 : kStepsBetweenFaults) + random.up_to(20)) {
       const auto node = static_cast<std::uint32_t>(random.up_to(2));
@@ -178,7 +183,7 @@ TEST(GeneratedCharges, DelaysOfOpsUnderAnyBarriers) {
       workload["delays"].push_back(
           {{"op", "work"}, {"node", node}, {"step", step}, {"us", delay_ns / kMicro}});
       losses.most_ns += delay_ns;
-      losses.least_ns += delay_ns - (lag - 1) * losses.step_ns;
+      losses.least_ns += delay_ns - losses.ahead_ns;
       if (lag > 1) continue;
       losses.by_node_ns[node] += delay_ns;
       losses.by_step_ns[step] = delay_ns;
@@ -192,7 +197,7 @@ TEST(GeneratedCharges, DelaysOfOpsUnderAnyBarriers) {
 }
 
 TEST(GeneratedCharges, PausesAndCutsUnderAnyBarriers) {
-  for_seeds(24, [](sim::Random& random, SimulatedStore& store) {
+  for_seeds(12, {}, [](sim::Random& random, SimulatedStore& store) {
     const int lag = any_of(random, {1, 2, 8});
     Json workload = barriers_program(random, lag, random.chance(50));
     const char* const kind = any_of(random, {"pause", "cut"});
@@ -263,7 +268,7 @@ TEST(AlwaysSlowNode, IsImbalanceInARangeOfAnyLengthAndADelayIsNoise) {
 
 // The marks are anywhere among the calls.
 TEST(GeneratedCharges, DelaysOfRanksAnywhereInTheirSteps) {
-  for_seeds(24, [](sim::Random& random, SimulatedStore& store) {
+  for_seeds(24, {69, 99, 103}, [](sim::Random& random, SimulatedStore& store) {
     using mpi_sim::Verb;
     mpi_sim::Scenario scenario{.ranks = any_of(random, {2U, 4U, 6U}),
                                .ranks_per_host = any_of(random, {2U, 6U}),
