@@ -180,8 +180,7 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   ends_in_silence &= !ends.waiting.without(stall.silent).empty();
   ends.stuck = any_cycle || !ends.holders.empty() || ends_in_silence;
   const bool all_live = ends.holders.without(dead) == ends.holders;
-  ends.may_be_idle =
-      !ends.going_on.empty() && !any_cycle && !any_stopped && all_live && !ends_in_silence;
+  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped && all_live;
   return ends;
 }
 

@@ -14,7 +14,8 @@ struct WaitEnds {
   NodeSet going_on;  // If only a part stands still: the unheard whose agents answer.
   // Some waits end among the still, or at a silent agent of a job that partly goes on.
   bool stuck = false;
-  // Calls cannot tell it from a server that waits outside MPI for work.
+  // Calls cannot tell it from a server that waits outside MPI for work, or for a rank that is only
+  // unheard.
   bool may_be_idle = false;
 };
 

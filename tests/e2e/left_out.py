@@ -38,6 +38,8 @@ LEFT_OUT = {
         "test_sites.py::test_the_doctor_names_an_address_*":
             "sanitizers reserve terabytes of address space",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
+        "test_prefix.py::test_a_job_that_may_write_no_file_*":
+            "ThreadSanitizer writes one before the program starts",
         "test_install.py::*": "a sanitized build is not for installing",
     },
     NO_ROOT: {

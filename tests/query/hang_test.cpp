@@ -242,7 +242,7 @@ TEST(Hang, OfAPartThatWaitsForASilentHostIsTold) {
         {.node = NodeId{6}, .from = SimTime{} + 500 * kMilli, .until = SimTime{} + 5 * kSecond}};
     WatchedJob watched(scenario);
     const query::WaitEnds ends = watched.ends_at(4 * kSecond);
-    EXPECT_TRUE(ends.stuck && ends.holders.empty() && !ends.may_be_idle) << fan_in;
+    EXPECT_TRUE(ends.stuck && ends.holders.empty() && ends.may_be_idle) << fan_in;
     EXPECT_EQ(ends.still.to_string() + " " + ends.going_on.to_string(), "4-5 0-3");
     EXPECT_EQ(watched.ends_at(8 * kSecond).holders.to_string(), "7");
   }
