@@ -25,13 +25,17 @@ struct Recorded {
     }
     return sum_ns;
   }
-  [[nodiscard]] Nanos path_ns(std::string_view source) const {
+  // Of the ops that end there, and whose names have that `text`.
+  [[nodiscard]] Nanos path_ns(std::string_view source, std::string_view text = {}) const {
     Nanos sum_ns = 0;
     for (const TotalsWindow& window : ledger.totals()) {
       if (!window.path) continue;
       for (const PathTotals& row : window.path->rows) {
-        if (window.path->kinds[row.op] == PathKind::op && window.ops[row.op].source() == source)
+        const Label& op = window.ops[row.op];
+        if (window.path->kinds[row.op] == PathKind::op && op.source() == source &&
+            op.name().find(text) != std::string_view::npos) {
           sum_ns += row.path_ns;
+        }
       }
     }
     return sum_ns;
@@ -164,6 +168,49 @@ TEST(HealthyOps, OfASolverKeepTheirTimeOnThePath) {
     scenario.order.push_back(3);
   }
   EXPECT_NEAR(Recorded(scenario).path_ns("model.f90:2"), 40 * 12 * 800 * kMicro, 20 * kMilli);
+}
+
+TEST(HealthyOps, OfASolversFirstIterationStandInForNoOthers) {
+  for (const std::uint32_t turns : {3, 6}) {
+    Scenario scenario{.ranks = 4, .ranks_per_host = 4, .jitter = 0.01};
+    scenario.step = {{Verb::allreduce, 200 * kMilli, 0, 1, "physics"},
+                     {Verb::sendrecv, 400 * kMicro},
+                     {Verb::allreduce, 200 * kMicro, 0, 1, "norm"}};
+    for (int step = 0; step < 100; ++step) {
+      scenario.order.push_back(0);
+      for (std::uint32_t turn = 0; turn < turns; ++turn)
+        scenario.order.insert(scenario.order.end(), {1, 2});
+    }
+    const Recorded run(scenario);
+    EXPECT_NEAR(run.path_ns("model.f90:2", "physics"), 40 * kMilli, 2 * kMilli);
+    EXPECT_NEAR(run.path_ns("model.f90:2", "norm"), (turns - 1) * 40 * kMilli, 5 * kMilli);
+  }
+}
+
+// The second component is quicker, and waits at a coupling after every fourth step.
+TEST(HealthyOps, AfterACouplingAreNoSeldomWorkOfTheRanksThatWaited) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = ranks_per_host,
+                      .splits = {{2}},
+                      .prologue = {{Verb::split, kMilli, 1}},
+                      .step = {{Verb::reduce, 15 * kMilli, 1},
+                               {Verb::allreduce, 10 * kMicro, 1},
+                               {Verb::post, 10 * kMicro, 0, 2},
+                               {Verb::waitall, 10 * kMicro, 0, 2}},
+                      .jitter = 0.01,
+                      .programs = 2};
+    for (int step = 1; step <= 200; ++step) {
+      const auto call = static_cast<std::uint32_t>(1 + scenario.order.size());
+      for (const std::uint32_t rank : {0, 1}) scenario.uneven_ns[{call, rank}] = 5 * kMilli;
+      scenario.order.insert(scenario.order.end(), {0, 1});
+      if (step % 4 == 0) scenario.order.insert(scenario.order.end(), {2, 3});
+    }
+    const auto is_of_a_waiter = [](const Cause& cause) {
+      return is_any_op(cause) && cause.node >= NodeId{2};
+    };
+    EXPECT_LT(Recorded(scenario).excess_ns(is_of_a_waiter, 0, "world.split0.rank2"), 5 * kMilli);
+  }
 }
 
 TEST(BriefDelays, ThatRecurAreNoInterrupts) {
