@@ -8,6 +8,7 @@ Fixed. Found by a model's generated runs, 2 of the first 24. 535f446 has it.
 crosses the second is booked in the node's next window. So that node seemed too quick before it, and its peer slow.
 
 **Fix.** The last generation's delays are taken off the node's own window in which they ended, and the others off the time before it. A generation that a range cuts is treated alike.
+A seldom barrier's folds do not tell when their delays were, so the widest barrier's account stands for them.
 Placing them within 20 ms of their end was tried first, and missed those that ended just after the node's window had.
 
 **Test.** `GeneratedCharges.DelaysOfRanksAnywhereInTheirSteps` in `tests/query/charges_test.cpp`.

@@ -301,6 +301,33 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   return spans;
 }
 
+// A seldom barrier's generations are too long to tell when a node's delays were. So the first
+// path's account of them stands for a later one's, unless that knows of more.
+class FirstCauses {
+ public:
+  void note_or_apply(OpTables& tables, std::size_t nodes) {
+    for (auto& [hash, table] : tables) {
+      std::vector<float>& first_ns = caused_ns_[hash];
+      if (first_ns.empty())
+        std::ranges::transform(table.cells, std::back_inserter(first_ns), &RunSums::caused_ns);
+      for (std::size_t node = 0; node < nodes; ++node) {
+        double sum_ns = 0;
+        double own_ns = 0;
+        for (std::size_t cell = node; cell < first_ns.size(); cell += nodes) {
+          sum_ns += first_ns[cell];
+          own_ns += table.cells[cell].caused_ns;
+        }
+        if (own_ns > 1.01 * sum_ns) continue;
+        for (std::size_t cell = node; cell < first_ns.size(); cell += nodes)
+          table.cells[cell].caused_ns = first_ns[cell];
+      }
+    }
+  }
+
+ private:
+  std::unordered_map<std::uint64_t, std::vector<float>> caused_ns_;  // As the tables' cells.
+};
+
 }  // namespace
 
 void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
@@ -341,9 +368,11 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     note_surplus(table, nodes);
     all_tables.push_back(&table);
   }
+  FirstCauses first_causes;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
+    if (paths.size() > 1) first_causes.note_or_apply(tables, nodes);
     if (!paths[i].source().run->mpi) fold_further_runs(all_tables, spans, all_work_ns);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     const NodeSet& members = paths[i].source().log.info.members;

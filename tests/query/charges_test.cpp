@@ -172,7 +172,7 @@ Nanos record_workload(const Json& text, SimulatedStore& store, std::vector<Sourc
 }
 
 TEST(GeneratedCharges, DelaysOfOpsUnderAnyBarriers) {
-  for_seeds(12, {1'271}, [](sim::Random& random, SimulatedStore& store) {
+  for_seeds(12, {1'168, 1'239, 1'271}, [](sim::Random& random, SimulatedStore& store) {
     const int lag = any_of(random, {1, 1, 2, 8});
     Json workload = barriers_program(random, lag, false);
     Losses losses{.step_ns = 5 * kMilli, .ahead_ns = 5 * kMilli * (lag - 1)};

@@ -51,7 +51,7 @@ TEST(TopLinks, AMarkedRangeHoldsOnlyItsOwnSlowMessages) {
     Nanos lost_ns = 0;
     for (const Json& row : top(sources, {By::link, {Generation(from), Generation(from + 4)}}).items)
       lost_ns += row["lost_ns"].get<Nanos>();
-    EXPECT_NEAR(lost_ns, slow_steps * kLostInAStepNs, kLostInAStepNs / 4) << from;
+    EXPECT_NEAR(lost_ns, slow_steps * kLostInAStepNs, 0.25 * kLostInAStepNs) << from;
   }
 }
 
