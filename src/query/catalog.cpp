@@ -25,7 +25,8 @@ std::string utc_text(Nanos unix_ns) {
 
 // With doubt, what is seen to be saved is the least that is. But no row can say "unknown".
 bool can_be_shown(const Progress& progress) {
-  return progress.doubt.empty() || (!progress.over && progress.saved + progress.dropped > 0);
+  return progress.doubt.empty() || progress.doubts_only_lone ||
+         (!progress.over && progress.saved + progress.dropped > 0);
 }
 
 // Version 0.1 gave a script's failure to each of its programs, and so did not hold a note against a
@@ -53,7 +54,8 @@ Json gaps_json(Reader& reader, std::span<const Progress> barriers) {
   std::uint64_t unlisted = 0;
   for (const Progress& progress : barriers) {
     unlisted += progress.dropped;
-    if (gaps.size() == kMostGapsInRow || !progress.doubt.empty()) continue;
+    if (gaps.size() == kMostGapsInRow) continue;
+    if (!progress.doubt.empty() && !progress.doubts_only_lone) continue;
     try {
       for (const Gap& gap : find_gaps(reader, progress, kMostGapsInRow - gaps.size())) {
         unlisted -= gap.span.size();

@@ -295,4 +295,7 @@ def test_a_saved_step_is_not_pending_for_a_reader_who_cannot_write(lastin):
     log = lastin.folder / "lastin-data" / "collector-0" / "store.db-wal"
     flip_bits(log, 1, seed=1, start=100, end=101)
     assert "verify --repair" in reader.run("why", "step", last, status=3).stderr
+    _, killed = reader.json("runs", status=3)
+    [barrier] = reader.json("barriers", status=3)
+    assert killed["saved"] == barrier["saved"] <= last
     assert lastin.json("why", "step", last)[0]["state"] == "saved"

@@ -50,6 +50,8 @@ struct Progress {
   // For how long nothing has been heard of a run that has left no word of its end. It may be dead,
   // suspended or cut off.
   std::optional<Nanos> silent_ns;
+  // All three have answered, so the doubt is only about entries that one disk alone has.
+  bool doubts_only_lone = false;
 
   // Why a generation from `end` on is pending. Throws Unsure if there is doubt.
   [[nodiscard]] Reason pending_reason() const;

@@ -134,7 +134,8 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
   Progress progress = quorum.progress();
   if (in_doubt()) {
     poll.give_up();
-    progress.doubt = quorum.has_lone_entries() && quorum.copies().size() == kReplicas
+    progress.doubts_only_lone = quorum.has_lone_entries() && quorum.copies().size() == kReplicas;
+    progress.doubt = progress.doubts_only_lone
                          ? lone_entries_doubt(log)
                          : poll.doubt(fmt::format("barrier {}", log.info.name));
   }
