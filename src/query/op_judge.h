@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "query/shadow.h"
 #include "query/standing.h"
 
 namespace lastin::query {
@@ -12,10 +11,12 @@ namespace lastin::query {
 struct RunSums {
   float runs = 0;
   float work_ns = 0;
+  float wait_ns = 0;
   float surplus_ns = 0;  // Beyond as many runs of the median node.
   float path_runs = 0;
   float path_ns = 0;
   float caused_ns = 0;
+  float further_runs = 0;  // Not among `runs`, though their time is: see further_runs.h.
 
   [[nodiscard]] double mean_ns() const { return work_ns / runs; }
   [[nodiscard]] double usual_ns() const { return std::max(work_ns - caused_ns, 0.0F) / runs; }
@@ -52,8 +53,19 @@ struct JudgedPath {
   std::span<const double> shares;  // How much of each slice's totals is within its time.
 };
 
-// Adds to `standing`, and to `loads`, which are laid out as the table's cells are.
-void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
-              std::vector<NodeLoad>& loads);
+// How the nodes' runs of an op compare with their peers'.
+struct OpVerdict {
+  const OpTable* table = nullptr;
+  std::vector<double> common_ns;  // By slice: what a run takes on all nodes,
+  std::vector<double> median_ns;  // and on the median one, which can be more.
+  std::vector<bool> slow;         // By cell: whether the node was clearly slower than that.
+};
+
+// The lesser of what a node needed beyond its peers in all its runs, and on the path. So neither a
+// delay off the path is charged, nor more jitter than its slowness could have exposed.
+double slowness_ns(const RunSums& sums, double common_ns);
+
+// Adds to `standing`.
+OpVerdict judge_op(const OpTable& table, const JudgedPath& path, Standing& standing);
 
 }  // namespace lastin::query
