@@ -94,7 +94,8 @@ class Step:
         if not cause or cause["kind"] == "unknown":
             return False
         if (cause["scope"] == "all" and 2 * sum(self.most_lost_ns) >= cause["excess_ns"]
-                and 2 * min(self.most_lost_ns) * cause["runs"] >= cause["excess_ns"]):
+                and 2 * min(self.most_lost_ns) * min(cause["runs"], len(self.most_lost_ns))
+                >= cause["excess_ns"]):
             return False
         lost_ns = self.most_lost_ns[cause["node"]] + self.delay_ns * (cause["node"] == self.slow)
         return bool(cause["excess_ns"] > max(2 * lost_ns, LONG_INTERRUPT_NS))

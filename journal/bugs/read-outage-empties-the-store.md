@@ -13,6 +13,6 @@ The whole files lay there as `damaged.db`, which the manual says to remove once 
 **Tried.** A first fix refused every read error. A model that tested it gave two collectors one bad sector each, and neither ever answered again, though every row was on two disks.
 Taking the rows back from `damaged.db` once it can be read was not built: it could bring back deleted runs, and runs would be missing meanwhile.
 
-**Left.** An outage that keeps just a few pages from all three collectors, with the same rows on them, still counts as damage of every copy.
+That left [narrow-outage-loses-runs](narrow-outage-loses-runs.md).
 
 **Tests.** `RepairTest.ASpellOfFailedReadsLosesNoRow`, which puts spells of three lengths at every read, and `RepairTest.ABadSectorIsMendedButNoOutageIsTakenForOne`.

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import sqlite3
+import subprocess
 import tarfile
 from contextlib import closing
 
@@ -244,3 +245,21 @@ def test_a_reader_changes_nothing_in_a_copy_that_is_half_renewed(lastin):
     assert disks() == before
     lastin.run("verify", "--repair", "--store", copy)
     assert lastin.json("why", "step", 5, "--store", copy) == lastin.json("why", "step", 5)
+
+
+def test_saved_runs_outlast_read_errors_on_the_same_few_pages_of_all_disks(lastin):
+    library = lastin.folder / "outage.so"
+    subprocess.run(["gcc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", library,
+                    ROOT / "tests/faulty_disk/narrow_outage.c"], check=True)
+    for name, steps in ("monday", 3_000), ("tuesday", 40_000):
+        workload = lockstep(3, steps)
+        workload["ops"][0]["jitter_us"] = 200  # Or it would be packed into a few pages.
+        lastin.run("replay", lastin.workload(workload), "--simulate", "--run", name)
+    outage = {"LD_PRELOAD": str(library),
+              "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    lastin.run("replay", lastin.workload(lockstep(3, 600, 5_000)), "--run", "wednesday",
+               status=None, env={**os.environ, **outage})
+    lastin.run("verify", "--repair", status=None)
+    lists = [lastin.run("list", "step", "--run", name, "--json", status=None).stdout
+             for name in ("monday", "tuesday")]
+    assert [steps.count('"saved"') for steps in lists] == [3_000, 40_000]

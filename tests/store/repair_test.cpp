@@ -165,7 +165,14 @@ TEST_F(RepairTest, ABadSectorIsMendedButNoOutageIsTakenForOne) {
   EXPECT_THROW(repair_disk(dir_), DiskFailure);
   EXPECT_FALSE(fs::exists(dir_ / "damaged.db"));
   bad_to = bad_from + 4096;
-  EXPECT_NO_THROW(repair_disk(dir_));
+  const fs::path alike = root_ / "alike";
+  const fs::path whole = root_ / "whole";
+  fs::copy(dir_, alike);
+  fs::create_directory(whole);
+  std::ofstream(whole / "store.db") << "too short to reach that sector";
+  EXPECT_THROW(repair_disk(dir_, {alike, root_ / "absent"}), DiskFailure);
+  EXPECT_FALSE(fs::exists(dir_ / "damaged.db"));
+  EXPECT_NO_THROW(repair_disk(dir_, {alike, whole}));
   faulty_read_hook = nullptr;
   EXPECT_EQ(readable("damaged.db"), kRows);
   EXPECT_LT(readable(), kRows);

@@ -175,6 +175,11 @@ void Daemon::keep_folder() {
 // Each repair keeps a file, so those that follow each other closely wait longer and longer.
 void Daemon::repair() {
   using Clock = std::chrono::steady_clock;
+  std::vector<std::filesystem::path> neighbours;
+  for (const Slot other : all_slots(config_.of_launcher ? kReplicas : 0)) {
+    if (other != slot_)
+      neighbours.push_back(StoreFolder{config_.dir.parent_path()}.collector(other));
+  }
   while (!stopping_) {
     if (Clock::now() < next_repair_) {
       std::this_thread::sleep_for(10ms);
@@ -185,7 +190,7 @@ void Daemon::repair() {
     next_repair_ = Clock::now() + repair_pause_;
     keep_folder();
     try {
-      return repair_disk(config_.dir);
+      return repair_disk(config_.dir, neighbours);
     } catch (const DiskFailure& failure) {
       log_event(failure.what());
     }

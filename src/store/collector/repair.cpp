@@ -74,7 +74,13 @@ void write_reheaded_copy(const fs::path& dir) {
   if (fs::exists(log)) fs::copy_file(log, fs::path(copy) += "-wal");
 }
 
-void write_draft(const fs::path& dir) {
+bool reads_whole(const fs::path& dir) try {
+  return find_bad_sectors(dir / kDataFile).empty();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void write_draft(const fs::path& dir, const std::vector<fs::path>& neighbours) {
   const std::vector<std::uint64_t> bad_sectors = find_bad_sectors(dir / kDataFile);
   std::unique_ptr<SqliteDisk> damaged = open_damaged(dir);
   if (!damaged) {
@@ -87,6 +93,9 @@ void write_draft(const fs::path& dir) {
   if (damaged) damaged->copy_whole_rows(draft);
   const bool left_out_unread = damaged && damaged->left_out_unread();
   damaged.reset();
+  // Before the second look, so that an outage which has just ended fails that.
+  if (left_out_unread && !neighbours.empty() && std::ranges::none_of(neighbours, reads_whole))
+    throw DiskFailure("all of the store's files give read errors");
   if (left_out_unread && (bad_sectors.empty() || bad_sectors != find_bad_sectors(dir / kDataFile)))
     throw DiskFailure(
         fmt::format("{} gives read errors that come and go", (dir / kDataFile).string()));
@@ -98,14 +107,14 @@ void write_draft(const fs::path& dir) {
 
 }  // namespace
 
-void repair_disk(const fs::path& dir) try {
+void repair_disk(const fs::path& dir, const std::vector<fs::path>& neighbours) try {
   fs::create_directories(dir);
   finish_repair(dir);
   if (!is_damaged(dir)) return;
   const fs::path draft = dir / kDraftFile;
   remove_database(draft);
   remove_database(dir / kReheadedFile);
-  write_draft(dir);
+  write_draft(dir, neighbours);
   remove_database(dir / kReheadedFile);
   remove_side_files(draft);
   fs::rename(draft, dir / kRepairedFile);

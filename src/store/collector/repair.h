@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 namespace lastin {
 
@@ -13,8 +14,10 @@ inline constexpr const char* kRepairedFile = "repaired.db";
 inline constexpr const char* kDamagedFile = "damaged.db";
 
 // Does nothing unless a check of its own finds the damage too. The old file is kept as damaged.db,
-// or if that is taken as damaged-2.db, and so on.
-void repair_disk(const std::filesystem::path& dir);
+// or if that is taken as damaged-2.db, and so on. `neighbours` are the folders of its peers on the
+// same file system, whose outage would take the same rows from them.
+void repair_disk(const std::filesystem::path& dir,
+                 const std::vector<std::filesystem::path>& neighbours = {});
 // Does nothing unless a repair was cut short after its commit.
 void finish_repair(const std::filesystem::path& dir);
 
