@@ -105,10 +105,10 @@ class RivalFinder {
     load.uncharged_ns = std::max(on_path * (sums.mean_ns() - common_ns) - load.charged_ns, 0.0);
     const double off_path_ns =
         std::max(sums.work_ns - sums.runs * common_ns - load.charged_ns, 0.0);
-    const std::optional<double> around_ns = excess_around_ns(op, slice, node);
+    load.around_ns = excess_around_ns(op, slice, node);
     load.hidden_ns = off_path_ns;
-    if (around_ns)
-      load.hidden_ns = std::clamp(*around_ns * (load.runs - load.path_runs), 0.0, off_path_ns);
+    if (load.around_ns)
+      load.hidden_ns = std::clamp(*load.around_ns * (load.runs - load.path_runs), 0.0, off_path_ns);
     load.delays_ns = off_path_ns - load.hidden_ns;
     return load;
   }

@@ -124,8 +124,11 @@ class Rivalry {
     if (its.hidden_ns > 0) {
       std::vector<Cover> covers;
       std::ranges::transform(places_, std::back_inserter(covers), cover_of);
-      double deepest_ns = its.hidden_ns / std::max(its.runs - its.path_runs, 1.0);
+      double deepest_ns = 0;
       for (const Cover& cover : covers) deepest_ns = std::max(deepest_ns, cover.depth_ns);
+      // No run hides more than the rival's usual excess, however long it was delayed.
+      deepest_ns = std::max(std::min(deepest_ns, its.around_ns.value_or(kEndless)),
+                            its.hidden_ns / std::max(its.runs - its.path_runs, 1.0));
       covers.push_back({bypassed, deepest_ns});
       in_run_ns = std::min(level_ns(covers, its.hidden_ns), deepest_ns);
     }
@@ -163,7 +166,7 @@ class Rivalry {
       place.beside_ns += place.holder->share *
                          ((rival_.is_member ? rival_.other_ns : 0) - place.holder->load->other_ns);
     }
-    place.open_ns += std::max(place.beside_ns, 0.0);
+    place.open_ns += place.beside_ns;
   }
 
   // Excess that was hidden by the holders' excess in other ops.
@@ -225,7 +228,7 @@ class Rivalry {
       Place& place = places_[i];
       // A rival with less to do has time to spare for them.
       const double left_ns =
-          std::max(delays_ns + std::min(place.beside_ns, 0.0) / place.holder->share, 0.0);
+          std::max(delays_ns + std::min(place.open_ns, 0.0) / place.holder->share, 0.0);
       const double part_ns =
           i < hiding ? room_ns(place) * left_ns / std::max(all_room_ns, delays_ns) : 0;
       place.closed_ns += std::max(part_ns, std::min(left_ns, place.holder->load->tied_ns));

@@ -19,6 +19,7 @@ struct OpLoad {
   double offset_ns = 0;
   double uncharged_ns =
       0;  // as may this: what its runs on the path took beyond that and the charge.
+  std::optional<double> around_ns;  // The most excess of a mean run in the slices around this one.
   // A run with the wait that follows it, where that is known.
   std::optional<double> with_wait_ns;
 };

@@ -126,6 +126,30 @@ def test_a_node_has_no_gain_if_another_was_as_late_in_that_step(lastin):
     assert gains == pytest.approx({**dict.fromkeys(range(7), MS), 7: 200 * MS}, abs=15 * MS)
 
 
+def gains_with(lastin, delays, *more_ops):
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 4, "steps": 500, "groups": {"root": [0, 0]}, "barriers": {"step": "all"},
+        "ops": [{"name": "advect", "us": 4000, "jitter_us": 80,
+                 "after": [{"barrier": "step", "lag": 1}]}, *more_ops,
+                {"name": "mix", "us": 3000, "jitter_us": 60, "arrive": "step",
+                 "after": [{"op": "advect"}]}],
+        "delays": [dict(zip(("op", "node", "step", "us"), delay)) for delay in delays]}))
+    return {row["node"]: row["gain_ns"] for row in lastin.json("top", "--by", "node")}
+
+
+def test_a_stray_delay_hides_only_one_runs_excess_of_a_rival(lastin):
+    gains = gains_with(lastin, [("advect", 1, [100, 350], 4000), ("mix", 2, [0, 499], 4000),
+                                *(("mix", 3, step, 30_000) for step in range(30, 490, 20))])
+    assert gains.get(1, 0) < 110 * MS  # It is none, and this is 2% of the run.
+    assert gains[3] == pytest.approx(23 * 26 * MS, rel=0.2)
+
+
+def test_a_rival_with_less_to_do_takes_nothing_off_a_gain(lastin):
+    gains = gains_with(lastin, [("advect", 0, [0, 499], 3000), ("advect", 2, [0, 499], 2500)],
+                       {"name": "log", "on": "root", "us": 3000, "after": [{"op": "advect"}]})
+    assert gains[0] == pytest.approx(1500 * MS, rel=0.05)
+
+
 def test_a_node_with_another_close_behind_it_does_not_rank_first(lastin):
     simulate(lastin, 16, 400, 50, ("advect", 2, [0, 399], 3000), ("advect", 9, [0, 399], 2700),
              ("advect", 5, 200, 300_000))
