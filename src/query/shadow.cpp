@@ -98,6 +98,7 @@ class Rivalry {
     // The charges of ops that were waited out, and the shadow on those.
     double closed_charged_ns = 0;
     double closed_ns = 0;
+    double hid_ns = 0;   // Of the rival's usual excess, in the same ops.
     double late_ns = 0;  // By which the rival began those later than the holder.
 
     [[nodiscard]] double shadow_ns() const {
@@ -138,6 +139,7 @@ class Rivalry {
       const auto [runs, depth_ns] = cover_of(place);
       const double hidden_ns = runs * std::min(in_run_ns, depth_ns);
       rest_ns -= hidden_ns;
+      place.hid_ns += hidden_ns;
       const double shadow_ns =
           hidden_ns + std::min(runs, its.runs) * its.offset_ns - own.uncharged_ns;
       if (is_waited_out(own, its)) {
@@ -177,17 +179,31 @@ class Rivalry {
       place.closed_ns += late_ns;
       hidden_ns -= late_ns;
     }
+    // A stray delay hides no more than the rival has in a step. A spell can: the rival's may be as
+    // short, and then its mean is too low.
+    double most_ns = 0;
+    for (const OpLoad& op : rival_.ops) {
+      if (op.hidden_ns <= 0) continue;
+      most_ns += op.runs * std::max(op.hidden_ns / std::max(op.runs - op.path_runs, 1.0),
+                                    op.around_ns.value_or(0));
+    }
+    const auto room_ns = [&](const Place& place) {
+      if (place.holder->share > kFrequentShare) return kEndless;
+      return std::max(most_ns - place.hid_ns / place.holder->share, 0.0);
+    };
     std::vector<Cover> covers;
     double shares = 0;
     for (const Place& place : places_) {
-      covers.push_back({place.holder->share, place.open_lead_in_step_ns()});
+      covers.push_back(
+          {place.holder->share, std::min(place.open_lead_in_step_ns(), room_ns(place))});
       if (covers.back().depth_ns > 0) shares += place.holder->share;
     }
     // Holders that share a step each face all that the rival has in it.
     const double in_step_ns = level_ns(covers, hidden_ns) * std::max(shares, 1.0);
     for (Place& place : places_) {
       const double lead_ns = place.open_lead_in_step_ns();
-      place.open_ns += place.holder->share * std::min(in_step_ns, std::max(lead_ns, hidden_ns));
+      place.open_ns += place.holder->share *
+                       std::min({in_step_ns, std::max(lead_ns, hidden_ns), room_ns(place)});
     }
   }
 

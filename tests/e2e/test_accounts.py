@@ -141,7 +141,7 @@ def test_a_stray_delay_hides_only_one_runs_excess_of_a_rival(lastin):
     gains = gains_with(lastin, [("advect", 1, [100, 350], 4000), ("mix", 2, [0, 499], 4000),
                                 *(("mix", 3, step, 30_000) for step in range(30, 490, 20))])
     assert gains.get(1, 0) < 110 * MS  # It is none, and this is 2% of the run.
-    assert gains[3] == pytest.approx(23 * 26 * MS, rel=0.2)
+    assert gains[3] == pytest.approx(23 * 26 * MS, rel=0.05)
 
 
 def test_a_rival_with_less_to_do_takes_nothing_off_a_gain(lastin):
