@@ -24,7 +24,7 @@ Five of the 7 came from a wrong guess of the model's steps, which the test now m
 **What failed.** Crediting a node with its usual excess on the path that was not charged counted twice where two take turns, and 21 gains of equally slow ranks rose. A rival's late start of an op was first added to its shadow,
 though that had been counted in the earlier op, and 26 gains fell too low. It now only says where the excess that is left over goes.
 
-A model that tested the change found two more. One long delay hid as much of a rival's usual excess as it was long, and a rival with less to do got no credit for that.
+A model that tested the change found two more. One long delay hid as much of a rival's usual excess as it was long, and a rival with less to do got no credit for that. Mending those left 2 of the 172 real ranks off, and 3 of 164 in further seeds, where one sum missed 10.
 
 **What is missed.** Slow nodes in different ops with only halos between them ([rival-behind-halos-leaves-a-large-gain](bugs/rival-behind-halos-leaves-a-large-gain.md)).
 If they are slow for only part of a slice, they seem to have taken turns, and a gain can read too low: 3 of 635 in `bench/culprits.py`.
