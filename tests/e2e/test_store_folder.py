@@ -11,6 +11,7 @@ from contextlib import closing
 
 import pytest
 from conftest import LASTIN, ROOT, json_lines, wait_until
+from corrections import corrected
 from live_run import family, is_gone, lockstep, saved, wait_for_saved
 from standing import RATE, finish_cleanly, flip_bits, listing, record, start_load
 
@@ -182,14 +183,14 @@ def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
     assert all(disk(lastin, slot).stat().st_size < size + 20_000 for slot in range(3))
 
 
-def old_answers_hold(lastin):
+def old_answers_hold(lastin, fixture):
     answers = sorted(lastin.folder.glob("answers/*.gz"))
     assert answers
     for path in answers:
         command, *rows = json_lines(gzip.decompress(path.read_bytes()).decode())
         now = lastin.json(*command)
         assert len(now) == len(rows) > 0
-        assert all(map(contains, now, rows)), command
+        assert all(map(contains, now, corrected(fixture, command, rows))), command
 
 
 @pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("jobs-*.tar.xz")), ids=lambda p: p.name)
@@ -198,11 +199,11 @@ def test_the_mpi_jobs_of_a_release_give_their_old_steps(lastin, fixture):
         archive.extractall(lastin.folder)
     lastin.run("verify")
     assert [(run["state"], run["steps"]) for run in lastin.json("runs")] == [("ended", True)] * 2
-    old_answers_hold(lastin)
+    old_answers_hold(lastin, fixture)
     for rows in lastin.folder.glob("lastin-data/job-*/collector-0.rows"):
         rows.unlink()
     lastin.run("verify", "--repair")
-    old_answers_hold(lastin)
+    old_answers_hold(lastin, fixture)
 
 
 @pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("store-*.tar.?z")), ids=lambda p: p.name)
@@ -212,9 +213,9 @@ def test_a_store_of_each_format_gives_its_old_answers_and_takes_more(lastin, fix
     lastin.run("verify")
     [file] = lastin.folder.glob("*.undelivered")
     lastin.run("recover", file)
-    old_answers_hold(lastin)
+    old_answers_hold(lastin, fixture)
     record(lastin, generations=100)
-    old_answers_hold(lastin)
+    old_answers_hold(lastin, fixture)
     lastin.run("verify")
 
 
