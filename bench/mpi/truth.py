@@ -89,11 +89,12 @@ class Step:
 
     def cause_is_wrong(self, record: Json) -> bool:
         """The rank that is charged lost under half of that. A cause of all ranks sums runs of
-        several, so each of them must have lost half of a run's share, and together half of it."""
+        several, so each of them must have lost half of a run's share, and the step half of it."""
         cause = record["cause"]
         if not cause or cause["kind"] == "unknown":
             return False
-        if (cause["scope"] == "all" and 2 * sum(self.most_lost_ns) >= cause["excess_ns"]
+        if (cause["scope"] == "all"
+                and 2 * min(sum(self.most_lost_ns), self.excess_ns) >= cause["excess_ns"]
                 and 2 * min(self.most_lost_ns) * min(cause["runs"], len(self.most_lost_ns))
                 >= cause["excess_ns"]):
             return False

@@ -11,6 +11,9 @@ STEPS_WITH_HEALTHY_OP = {
 # Their profiles had time from outside the marked steps. The second figure is the steps' sum.
 ELAPSED_NS = {("jobs-0.3.0", "marked"): (1_006_271_648, 1_006_174_656),
               ("store-0.3.0", "job-model"): (1_031_022_816, 1_030_923_168)}
+# The rows that had it, by their `path_ns`.
+OUTSIDE_NS = {28_711_834: 98_062, 2_100_242: 1_586, 715_099_777: 99_642,
+              27_022_400: 94_938, 2_144_198: 2_054}
 
 
 def without_healthy_op(step, number, waits):
@@ -23,10 +26,10 @@ def without_healthy_op(step, number, waits):
 
 
 def within_steps(row, old_ns, new_ns):
-    near = {"path_ns": old_ns - new_ns + 1, "share": (old_ns - new_ns) / new_ns}
-    row = {key: pytest.approx(value, abs=near[key]) if key in near else value
-           for key, value in row.items()}
-    return {**row, "elapsed_ns": new_ns} if row.get("elapsed_ns") == old_ns else row
+    row = {**row, "path_ns": row["path_ns"] - OUTSIDE_NS.get(row["path_ns"], 0)}
+    if row.get("elapsed_ns") != old_ns or "share" not in row:
+        return row
+    return {**row, "elapsed_ns": new_ns, "share": pytest.approx(row["path_ns"] / new_ns)}
 
 
 def corrected(fixture, command, rows):
