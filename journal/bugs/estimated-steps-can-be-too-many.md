@@ -1,6 +1,6 @@
 # estimated-steps-can-be-too-many
 
-Open. Found by the generated jobs of `tests/less_evidence`, in 3 of about 1,700.
+Open. Found by the generated jobs of `tests/less_evidence`, in about one of 800.
 
 **How it showed.** A solver of varying length makes the only collective, and some seconds of generations were dropped. The last steps had numbers that the model never reached. Each says that its number is an estimate.
 

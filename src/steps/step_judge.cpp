@@ -352,7 +352,10 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       continue;
     }
     grown.left_ns -= part_ns;
-    const bool timed = op.runs >= kManyRuns && grown.usual.runs > 0;
+    // Of a usual loop's brief turns, no link tells what the other ranks needed.
+    const bool brief_turns = op.runs > 1 && usual.has_on_path(op.op) &&
+                             !record.chains.front().links[op.link.value_or(0)].activity;
+    const bool timed = (op.runs >= kManyRuns || brief_turns) && grown.usual.runs > 0;
     Lateness late{part_ns};
     if (!timed) {
       late.peers = PeerExcess::of({part_ns - others_lead_ns(record, runs, margin_ns)});

@@ -413,6 +413,30 @@ TEST_P(MarkedSteps, EndBeforeOneThatALaggingRankDiedIn) {
   EXPECT_EQ(steps_of(scenario).steps.size(), 49U);
 }
 
+TEST_P(MarkedSteps, PutNoRanksSmallLossesInASubCycleOnAll) {
+  constexpr std::uint32_t kTurns = 10;
+  for (const Nanos tile_ns : {50 * kMicro, 200 * kMicro}) {
+    for (const std::uint32_t late : {0, 3}) {
+      scenario = {.ranks = 4, .ranks_per_host = std::min(GetParam(), 4U), .jitter = 0.02};
+      scenario.step = {{Verb::sendrecv, 400 * kMicro}, {Verb::allreduce, 10 * kMicro}};
+      std::vector sites(kTurns, 0U);
+      sites.push_back(1);
+      loop(sites);
+      mark();
+      for (std::uint32_t call = 0; call < scenario.calls(); ++call) {
+        if (scenario.site_of(call) != 0) continue;
+        for (std::uint32_t rank = 1; rank < 4; ++rank)
+          scenario.uneven_ns[{call, rank}] = rank * tile_ns;
+        if (call - first_calls[100] < kTurns)
+          scenario.delays.push_back({call, late, DelayKind::extra_work, 300 * kMicro});
+      }
+      steps_of(scenario).steps.at(99).each_cause([&](const Cause& cause) {
+        EXPECT_NE(cause.scope, CauseScope::all) << tile_ns << " " << late;
+      });
+    }
+  }
+}
+
 TEST_P(MarkedSteps, ThatAHaloTellsKeepTheirCauseAmongPausesThatAddUpToAsMuch) {
   loop_of_halos();
   delay(110, 7);

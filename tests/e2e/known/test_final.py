@@ -20,6 +20,11 @@ def test_an_agents_absence_adds_no_cause():
     check("single/restart/causes", 4000816)
 
 
+@known_issue("pause-charges-namesake-ops")
+def test_a_pause_charges_no_healthy_rank():
+    check("single/pause/top", 5001088)
+
+
 @known_issue("estimated-steps-can-be-too-many")
 def test_steps_after_dropped_ones_keep_their_numbers():
     check("single/full-buffer/steps", 4000096)
