@@ -22,13 +22,3 @@ def test_a_delay_is_a_cause_where_ranks_often_lose_their_cores(lastin, model):
              if (cause["kind"], cause["node"]) == ("op", 2) and cause["excess_ns"] > 10e6]
     with promised():
         assert len(named) >= 4  # Of 8. Others are hidden behind a rank that lost more.
-
-
-@known_issue("small-common-losses-have-no-cause")
-def test_many_small_losses_of_all_ranks_in_one_step_have_a_cause(lastin, model):
-    record(lastin, 2, model("small_losses"))
-    found = steps(lastin)
-    charged_ns = sorted(charged(found[number]["causes"], "excess_ns")
-                        for number in range(80, 401, 40))
-    with promised():
-        assert charged_ns[4] > 2e6  # Of 4 ms.

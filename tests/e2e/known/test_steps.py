@@ -32,3 +32,10 @@ def test_a_last_step_with_no_messages_is_counted_or_doubted(tmp_path):
     figures = figures_of(tmp_path, "agent_test", "OpenStepBugs.ALastStep*", 1)
     with promised():
         assert int(figures["is_told"])
+
+
+@known_issue("small-common-losses-have-no-cause")
+def test_many_small_losses_of_all_ranks_in_one_step_have_a_cause(tmp_path):
+    figures = figures_of(tmp_path, "agent_test", "OpenStepBugs.SmallLosses*", 1)
+    with promised():
+        assert int(figures["charged_us"]) > 2000  # Of 4 ms.
