@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "query/derived_steps.h"
 #include "query/grid.h"
 #include "query/path_rows.h"
 #include "query/step_source.h"
@@ -53,15 +52,9 @@ std::vector<Span> longer_spells(const Source& source, Span span, Span early) {
   return spells;
 }
 
-// One generation may hold many of a rank's own steps, so their path has more or fewer than `span`.
-std::uint64_t steps_on(const CriticalPath& path, const Source& source, Span span) {
-  if (!source.derived || !source.derived->rule().timed_rank) return span.size();
-  return generations_in(source, period_of(path.source(), path.span())).size();
-}
-
 // Without the excess of causes.
-PathShares usual_shares(const CriticalPath& path) {
-  PathRows rows = rows_of(path);
+PathShares usual_shares(const Source& source, const RunTotals& totals, Span span) {
+  PathRows rows = rows_of(CriticalPath(source, totals, span));
   for (const PathShare& caused : rows.caused.all())
     rows.all.at(caused.kind, caused.node, caused.op).path_ns -= caused.path_ns;
   return std::move(rows.all);
@@ -81,14 +74,10 @@ MoreRuns::MoreRuns(const BarrierSums& steps) {
   if (spells.empty()) return;
 
   const RunTotals totals(source);
-  const CriticalPath early_path(source, totals, early);
-  const auto early_steps = static_cast<double>(steps_on(early_path, source, early));
-  if (early_steps == 0) return;
-  const PathShares at_first = usual_shares(early_path);
+  const PathShares at_first = usual_shares(source, totals, early);
   for (const Span spell : spells) {
-    const CriticalPath path(source, totals, spell);
-    const double scale = static_cast<double>(steps_on(path, source, spell)) / early_steps;
-    if (scale > 0) add(at_first, scale, usual_shares(path), spell);
+    const double scale = static_cast<double>(spell.size()) / static_cast<double>(early.size());
+    add(at_first, scale, usual_shares(source, totals, spell), spell);
   }
 }
 
