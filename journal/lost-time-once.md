@@ -10,7 +10,7 @@ with a guess at the neighbours that a seldom barrier's sum held, and one for cou
 
 `timed_charges` gives each part of a cause its period, from the record's chain: a listed run's excess lies at its end, and what a fold sums lies somewhere in the fold.
 `charge_once` settles all barriers' charges in one order, the best placed first, and each keeps only the time that no earlier one has. A row's cost, count and worst step all come from what is kept.
-The union is taken over the whole run and then cut to the range, so adjacent ranges add up.
+The union is taken over more than the range and then cut to it, so adjacent ranges add up.
 
 | Option | Verdict |
 | --- | --- |
@@ -22,5 +22,6 @@ The union is taken over the whole run and then cut to the range, so adjacent ran
 
 ## The cost
 
-With causes on more than the main barrier, a ranking over all of them reads every record that has a cause, whatever the range, and holds about 130 bytes for each run in those.
+With causes on more than the main barrier, a ranking over all of them reads every record of its range that has a cause, with its chain. For 200,000 steps that all have one, that is over a second, where it was 0.03 s.
+The first version read and held the whole run for any range: 359 MB for 860,000 steps, which a model found in testing it. It now settles 16,384 generations at a time, with the folds that reach into them.
 Before, it read the summaries' lists of delays. One barrier, and an MPI run's steps, cost what they did.

@@ -208,10 +208,34 @@ Period time_of(const Source& main, Span all, Span part) {
   return {part.from <= all.from ? 0 : start_ns(part.from), start_ns(std::max(part.end, all.from))};
 }
 
-}  // namespace
+Span under_way_in(const Source& source, Span all, Period period) {
+  const auto ending_after = [&](Nanos time_ns) {
+    const std::optional<Record> found = first_saved_after(source, all, time_ns);
+    return found ? found->generation : all.end;
+  };
+  return all.within({period.from_ns == 0 ? all.from : ending_after(period.from_ns),
+                     period.to_ns == kEndOfTimeNs ? all.end : ending_after(period.to_ns) + 1});
+}
 
-void charge_once(std::span<const Source> sources, Range range, const TakeCharged& take) {
-  const std::vector<Window> windows = resolve_all(sources, {});
+// With all the time of the generations that are under way in it, since a fold is settled whole.
+Period widened(std::span<const Source> sources, std::span<const Window> windows, Period period) {
+  Period wider = period;
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    const Period own = period_of(sources[i], under_way_in(sources[i], windows[i].settled, period));
+    if (own.length_ns() > 0)
+      wider = {std::min(wider.from_ns, own.from_ns), std::max(wider.to_ns, own.to_ns)};
+  }
+  return wider;
+}
+
+// `span` is of the main barrier.
+void charge_span(std::span<const Source> sources, std::span<const Window> windows, Span span,
+                 const TakeCharged& take) {
+  // In a pipeline, a delay lies some generations before the one that it holds up.
+  constexpr std::uint64_t kMostOpen = 256;
+  const std::size_t main = main_barrier(windows);
+  const Period period = time_of(sources[main], windows[main].settled, span);
+  const Period around = widened(sources, windows, widened(sources, windows, period));
   std::vector<BarrierCharge> charges;
   for (std::uint32_t barrier = 0; barrier < sources.size(); ++barrier) {
     const auto read = [&](Span part) {
@@ -219,16 +243,20 @@ void charge_once(std::span<const Source> sources, Range range, const TakeCharged
       read_charges(sources[barrier], part, kTopLevel, barrier, found);
       return found;
     };
-    for (std::vector<BarrierCharge>& part : sums_of_parts(windows[barrier].settled, read))
+    const Span all = windows[barrier].settled;
+    if (all.empty()) continue;
+    // About as long as so many of the main barrier's.
+    const std::uint64_t margin = 2 + all.size() / (1 + windows[main].settled.size() / kMostOpen);
+    Span near = under_way_in(sources[barrier], all, around);
+    if (barrier == main && !span.empty()) near = near.with(span);
+    near = {Generation{raw(near.from) - std::min(margin, near.from - all.from)},
+            near.end + std::min(margin, all.end - near.end)};
+    for (std::vector<BarrierCharge>& part : sums_of_parts(near, read))
       std::ranges::move(std::exchange(part, {}), std::back_inserter(charges));
   }
   if (charges.empty()) return;
   Union(sources, windows, charges).settle();
 
-  const std::size_t main = main_barrier(windows);
-  const Span all = windows[main].settled;
-  const Span span = resolve(sources[main], range).settled.within(all);
-  const Period period = time_of(sources[main], all, span);
   std::vector<Culprit> culprits;
   for (auto one = charges.begin(); one != charges.end(); ++one) {
     const bool in_span = span.holds(one->generation);
@@ -247,6 +275,26 @@ void charge_once(std::span<const Source> sources, Range range, const TakeCharged
     if (!culprits.empty()) take(one->barrier, one->generation, culprits);
     culprits.clear();
   }
+}
+
+}  // namespace
+
+void charge_once(std::span<const Source> sources, Range range, const TakeCharged& take,
+                 std::uint64_t at_once) {
+  const std::vector<Window> windows = resolve_all(sources, {});
+  const std::size_t main = main_barrier(windows);
+  const Span all = windows[main].settled;
+  Span left = resolve(sources[main], range).settled.within(all);
+  while (left.size() > at_once) {
+    // It takes in the generations that must be read anyway.
+    const Period least = time_of(sources[main], all, {left.from, left.from + at_once});
+    const Span read = under_way_in(sources[main], all, widened(sources, windows, least));
+    const Generation end = std::max(read.end, left.from + at_once);
+    if (end >= left.end) break;
+    charge_span(sources, windows, {left.from, end}, take);
+    left.from = end;
+  }
+  charge_span(sources, windows, left, take);
 }
 
 }  // namespace lastin::query

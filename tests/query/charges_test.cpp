@@ -1,6 +1,7 @@
 // Generated runs of both recorders: lost time is charged once, and figures keep to their ranges.
 #include <gtest/gtest.h>
 
+#include "query/charged_once.h"
 #include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
@@ -51,11 +52,23 @@ struct Losses {
   std::map<std::uint64_t, Nanos> by_step_ns;  // If each lay in just one step.
 };
 
+Nanos charged_in_parts_ns(std::span<const Source> sources, std::uint64_t at_once) {
+  Nanos sum_ns = 0;
+  const auto add = [&](std::size_t /*barrier*/, Generation /*at*/,
+                       std::span<const Culprit> culprits) {
+    for (const Culprit& culprit : culprits) sum_ns += culprit.excess_ns;
+  };
+  charge_once(sources, {}, add, at_once);
+  return sum_ns;
+}
+
 void expect_charged_once(std::span<const Source> sources, const Losses& losses) {
   const Nanos slack_ns = losses.most_ns / 20 + 2 * losses.step_ns;
   const Ranking ops = top(sources, {.by = By::op, .limit = 100});
   EXPECT_LT(sum_of(ops.items, "lost_ns"), losses.most_ns + slack_ns) << dump(ops.items);
   EXPECT_GT(sum_of(ops.items, "lost_ns"), losses.least_ns - slack_ns) << dump(ops.items);
+  EXPECT_NEAR(charged_in_parts_ns(sources, 10), charged_in_parts_ns(sources, kChargedSteps),
+              kMilli);
   for (const By by : {By::node, By::host}) {
     const Ranking ranking = top(sources, {.by = by, .limit = 100});
     EXPECT_LT(sum_of(ranking.items, "lost_ns") + ranking.uncharged_ns, losses.most_ns + slack_ns)
