@@ -6,6 +6,6 @@ Fixed. Found by the generated jobs of `tests/less_evidence`, at seed 4000411.
 
 **Cause.** An op's runs in some steps were held against those in the first steps, by the generations around each. One generation held 21 steps, so the two had other numbers of steps than were asked for.
 
-**Fix.** The steps are counted that the generations really hold.
+**Fix.** A path is cut to the time of its steps. Before that, the steps were counted that the generations really hold, which then broke seed 1000019 and was undone.
 
 **Test.** That seed.

@@ -253,9 +253,10 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
     stored = found->second;
   }
   std::vector<Span> in_stored;
+  Generation taken_until{};  // A restarted agent's first window claims its predecessor's too.
   for (const Piece& piece : stored) {
     const Span span = span_in(piece.head);
-    if (!span_.holds(span.from) || span.end > span_.end) continue;
+    if (!span_.holds(span.from) || span.end > span_.end || span.from < taken_until) continue;
     if (whole_.holds(span.from) && span.end <= whole_.end) {
       inside_.push_back(&piece);
     } else if (auto window = without_sliver(piece.bytes, stretches[0].outside)) {
@@ -265,7 +266,7 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
       continue;
     }
     fill_in({settled.from, span.from}, stored);
-    settled.from = span.end;
+    settled.from = taken_until = span.end;
   }
   fill_in(settled, stored);
   for (const GenerationPart& part : stretches[0].parts) {
