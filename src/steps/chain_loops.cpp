@@ -173,18 +173,28 @@ Turned who_turned(const Record& record, const LongerLoop& loop, Nanos lost_ns,
   const NodeId node = record.chains.front().links[loop.link].node;
   if (!loop.on_one_rank || node != record.ready_last) return Turned::all;
   Nanos usual_margin_ns = 0;
+  std::map<std::uint64_t, Nanos> in_usual_margin_ns;  // Its causes there, by the op's hash.
+  const auto is_its_own = [&](const Cause& known) {
+    return known.node == node && known.scope == CauseScope::node;
+  };
   for (const Record* path : usual.first(3 * usual.size() / 4)) {
-    if (path->ready_last == node)
-      usual_margin_ns = std::max(usual_margin_ns, path->margin_ns.value_or(0));
+    if (path->ready_last != node) continue;
+    usual_margin_ns = std::max(usual_margin_ns, path->margin_ns.value_or(0));
+    path->each_cause([&](const Cause& known) {
+      Nanos& most_ns = in_usual_margin_ns[known.op.hash()];
+      if (is_its_own(known)) most_ns = std::max(most_ns, known.excess_ns());
+    });
   }
   Nanos lead_ns = record.margin_ns.value_or(0) - usual_margin_ns;
   Nanos earlier_ns = 0;
   record.each_cause([&](const Cause& known) {
-    if (known.node != node || known.scope != CauseScope::node) return;
+    if (!is_its_own(known)) return;
+    const Nanos new_ns =
+        std::max<Nanos>(known.excess_ns() - in_usual_margin_ns[known.op.hash()], 0);
     if (known.link && *known.link < loop.link) {
-      lead_ns -= known.excess_ns();
+      lead_ns -= new_ns;
     } else {
-      earlier_ns += known.excess_ns();
+      earlier_ns += new_ns;
     }
   });
   if (2 * (lead_ns - earlier_ns) > lost_ns) return Turned::one_rank;

@@ -382,27 +382,24 @@ TEST_P(StepShapes, RanksThatRunAheadOfTheMarksAreLateWithTheOthers) {
   }
 }
 
-TEST_P(StepShapes, ADelayOfOneRowIsNotThatOfAllHoweverFewSumsTheSetUpHas) {
+TEST_P(StepShapes, ADelayOfANestsRanksIsNoSingleOnes) {
   scenario.ranks = 4;
-  scenario.ranks_per_host = 1U << pick(3);
+  scenario.ranks_per_host = 4;
   scenario.splits = {{.parts = 2}};
-  scenario.prologue = std::vector(GetParam() % 3 * 5, scenario.prologue[0]);
-  scenario.prologue.push_back({Verb::split, kMicro, 1});
-  const auto physics = part("physics", 4 * kMilli, Verb::sendrecv);
-  const auto row = part("row", 2 * kMilli, Verb::allreduce, 1);
+  scenario.prologue = {{Verb::split, kMicro, 1}};
+  const auto physics = part("physics", 7 * kMilli, Verb::allreduce, 1);
+  const auto boundaries = part("boundaries", 10 * kMicro, Verb::sendrecv);
+  scenario.step[boundaries].distance = 2;
   for (std::uint32_t n = 1; n <= kSteps; ++n) {
-    mark(n);
-    for (const std::uint32_t rank : {2, 3}) {
-      if (n % 30 == 0) delay(rank, 20 * kMilli);
+    for (const std::uint32_t rank : {0, 1}) {
+      if (n % 20 == 2) delay(rank, 10 * kMilli);
     }
-    run({physics, row});
+    run({physics});
+    if (n % 4 == 0) run({boundaries});
   }
   record();
-  for (const std::uint32_t n : {30, 60, 90}) {
-    EXPECT_NEAR(charged_ns(step(n), "physics", 2) + charged_ns(step(n), "physics", 3), 20 * kMilli,
-                2 * kMilli)
-        << told(step(n));
-  }
+  steps = kept.steps(NodeSet::of_range(NodeId{0}, NodeId{1})).steps;
+  for (const std::uint32_t n : {42, 62, 82}) expect_charged(step(n), "physics", 10 * kMilli);
 }
 
 TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {

@@ -72,7 +72,7 @@ TEST(Successor, KnowsWhichRanksKeptMeeting) {
   ByteReader in(out.view());
   inherited.restore(in, placement);
   ASSERT_EQ(inherited.component(), &half);
-  EXPECT_EQ(inherited.before(half).until_ticks, 11U);
+  EXPECT_EQ(inherited.before(half).value().until_ticks, 11U);
 }
 
 TEST(Successor, TellsWhichRankEndedFirst) {

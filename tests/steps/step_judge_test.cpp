@@ -131,6 +131,12 @@ TEST_F(FurtherTurns, AreARanksOwnByWhatItsOwnLeadHasGrown) {
   EXPECT_EQ(floats_cause(with_floats(2, 10, 4 * kMilli), slow), kOfAll);
 }
 
+TEST_F(FurtherTurns, AreTheOwnOfARankWhoseUsualLeadIsACauseToo) {
+  const Record ordinary = delayed(with_floats(2, 10, 5 * kMilli), 0);
+  EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 10 * kMilli), 0)), kOwn);
+  EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 5 * kMilli), 0)), kOfAll);
+}
+
 TEST_F(FurtherTurns, AreNotARanksOwnByALeadThatItsDelayExplains) {
   const Record ordinary = with_floats(1, 10, 0);
   EXPECT_EQ(floats_cause(ordinary, delayed(with_floats(2, 35, 5 * kMilli), 0)), kOfAll);

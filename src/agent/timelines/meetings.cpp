@@ -43,11 +43,11 @@ const Group* Meetings::component() const {
   return met.size() > 1 && met.size() == widest->members.size() ? widest : nullptr;
 }
 
-Meetings::Former Meetings::before(const Group& component) const {
+std::optional<Meetings::Former> Meetings::before(const Group& component) const {
   const Group* widest =
       std::ranges::max(counted_, {}, [](const Group* group) { return group->members.size(); });
-  return {widest->members.size() > component.members.size() ? widest : nullptr,
-          groups_.at(&component).first};
+  if (widest->members.size() == component.members.size()) return std::nullopt;
+  return Former{widest, groups_.at(&component).first};
 }
 
 bool Meetings::still_meets_outside(const Group& part) const {

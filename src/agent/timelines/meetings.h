@@ -19,11 +19,11 @@ class Meetings {
   [[nodiscard]] const Group* component() const;
 
   struct Former {
-    const Group* group = nullptr;  // Null if it is no wider.
+    const Group* group = nullptr;
     std::uint64_t until_ticks = 0;
   };
-  // The widest group of all, and when that component took over from it.
-  [[nodiscard]] Former before(const Group& component) const;
+  // The widest group of all, and when that component took over from it. Nothing if it is no wider.
+  [[nodiscard]] std::optional<Former> before(const Group& component) const;
 
   // Whether it has gone on meeting ranks outside that part since it first met the part.
   [[nodiscard]] bool still_meets_outside(const Group& part) const;

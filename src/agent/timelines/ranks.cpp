@@ -79,18 +79,15 @@ const Group& Rank::peers_at(const LaneHistory& lane, RunTime time, const RunCloc
   if (world_ == nullptr) world_ = &placement_.world();
   const Group* component = meetings_.component();
   if (component == nullptr) return *world_;
-  // Ranks that still exchange messages are rows of one model, with those that they met in the
-  // set-up.
-  const Meetings::Former former = meetings_.before(*component);
-  const Group* const wider = former.group != nullptr ? former.group : world_;
-  const auto leaves_it = [&](const timeline::Post& post) {
-    const NodeId peer{timeline::peer_of(post.key)};
-    return (post.action == timeline::Action::send || post.action == timeline::Action::receive) &&
-           wider->members.contains(peer) && !component->members.contains(peer);
-  };
-  if (wider->members.size() > component->members.size() &&
-      lane.find_posts(clock.at(former.until_ticks), time, time, leaves_it).before) {
-    component = wider;
+  // Ranks that met in the set-up, and still exchange messages, are rows of one model.
+  if (const auto former = meetings_.before(*component)) {
+    const auto leaves_it = [&](const timeline::Post& post) {
+      const NodeId peer{timeline::peer_of(post.key)};
+      return post.action == timeline::Action::send && former->group->members.contains(peer) &&
+             !component->members.contains(peer);
+    };
+    if (lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before)
+      component = former->group;
   }
   // Another component may run the same code on other data. But one that has only one of the job's
   // hosts would hide that this host is slow.
@@ -102,7 +99,15 @@ void Rank::note_peers(const RunClock& clock) {
   if (lanes_.empty() || (before == component_ && clock.horizon() - peers_noted_ < kSecond)) return;
   peers_noted_ = clock.horizon();
   const Group* peers = &peers_at(lanes_[main_lane()], peers_noted_, clock);
-  if (peers == world_) peers = nullptr;
+  // Rows of one grid may make no collective but their own.
+  const auto leaves = [&](const timeline::Post& post) {
+    return post.action == timeline::Action::send &&
+           !peers->members.contains(NodeId{timeline::peer_of(post.key)});
+  };
+  if (peers == world_ ||
+      lanes_[main_lane()].find_posts({}, peers_noted_, peers_noted_, leaves).before) {
+    peers = nullptr;
+  }
   if (std::exchange(peers_, peers) == peers) return;
   for (Op& one : ops_) one.among_peers = nullptr;
 }
