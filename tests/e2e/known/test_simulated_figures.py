@@ -60,3 +60,21 @@ def test_a_nodes_work_in_a_range_holds_no_hidden_delay_from_before_it(lastin):
     nodes = lastin.json("profile", "--by", "node", "--from", 50, "--to", 89)
     with promised():
         assert charged(nodes, "work_ns", node=3) < 1.25 * 40e6
+
+
+@known_issue("pause-of-two-nodes-adds-standing-excess")
+def test_a_pause_of_two_nodes_is_charged_once(lastin):
+    pauses = [{"kind": "pause", "node": node, "at_us": 657_466, "us": 1_066_000}
+              for node in ((2,) if CONTROL else (2, 3))]
+    periods = {"output3": 12, "output2": 64, "output1": 4}
+    ops = [*({"name": name, "us": 10, "every": every, "arrive": name, "after": [{"op": "work"}]}
+             for name, every in periods.items()),
+           {"name": "work", "us": 5000, "jitter_us": 50, "arrive": "step",
+            "after": [{"barrier": name, "lag": 8} for name in ("step", "output2")]}]
+    record(lastin, "a", {
+        "nodes": 4, "steps": 240, "seed": 109_367, "ops": ops,
+        "barriers": dict.fromkeys(["step", *periods], "all"),
+        "simulation": {"nodes_per_host": 2, "faults": pauses}}, "--simulate")
+    top = lastin.json("top", "--by", "op")
+    with promised():
+        assert charged(top) < 1.15 * 1.066e9
