@@ -18,6 +18,6 @@ An earlier fix took the place's second shortest run for its usual time. That mis
 
 **Fix of the others.** Totals that lack over two windows of the period give no gains and no surplus. The step's own ops cannot have what its path waited in calls or spent in another component. A walk that went unanswered gives `unknown`.
 
-**Cost.** A second walk in up to 20 generations of each place that waits for another component.
+**Cost.** A second walk in up to 20 generations of each place that waits for another component. It also caused [regress-early-walk-recharges-old-delays](regress-early-walk-recharges-old-delays.md).
 
 **Test.** `TheFirstCouplings` in `tests/query/agent_faults_test.cpp`, `AWaitWithNoKnownCauseIsNotPutOnTheUsualWork` in `tests/steps/step_judge_test.cpp`, and seeds 116, 124, 260, 3000084, 3000836 and 4000628 of `less_evidence`.

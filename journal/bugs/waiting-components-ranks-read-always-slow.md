@@ -8,6 +8,6 @@ Fixed. Found by a model testing the fixes after 535f446.
 
 **Fix.** What the usual op that ends at the same call takes is no part of seldom work. That had been changed for another bug by the time this one was traced: with the change undone, the test charges the waiting ranks 640 ms.
 
-**Cost.** None.
+**Cost.** [regress-coupled-output-partly-unknown](regress-coupled-output-partly-unknown.md).
 
 **Test.** `AfterACouplingAreNoSeldomWorkOfTheRanksThatWaited` in `tests/agent/healthy_ops_test.cpp`.

@@ -25,12 +25,6 @@ bool is_written_before(std::string_view one, std::string_view other) {
   return line_in(one) > 0 && line_in(one) < line_in(other);
 }
 
-// The least, since delays and periodic work only add to it.
-std::optional<Nanos> least_work_ns(const std::deque<std::optional<Nanos>>& work_ns) {
-  if (std::ssize(work_ns) - std::ranges::count(work_ns, std::optional<Nanos>()) < 2) return {};
-  return std::ranges::min(work_ns, {}, [](auto one) { return one.value_or(INT64_MAX); });
-}
-
 }  // namespace
 
 EarlyBegin::EarlyBegin(const SavedRun& run, const StepRule& rule, const LoopCalls& calls)
@@ -49,7 +43,7 @@ bool EarlyBegin::is_seldom(const Made& made) const {
   const int in_a_row = made.turn == turn_       ? made.before
                        : made.turn == turn_ - 1 ? made.before + 1
                                                 : 0;
-  return made.came_later == true || in_a_row < std::min<std::int64_t>(kTurnsOfUsualCall, turn_ - 1);
+  return in_a_row < std::min<std::int64_t>(kTurnsOfUsualCall, turn_ - 1);
 }
 
 // Without known faults. Another component goes on during the output, and need not be waited for
@@ -67,40 +61,14 @@ Nanos EarlyBegin::own_work_ns(const StepBuilder::Asked& asked) const {
   return std::min(own_ns, length_ns);
 }
 
-EarlyBegin::FirstSteps EarlyBegin::read_first_steps() const {
-  FirstSteps first;
-  LoopCut cut(rule_);
-  std::size_t turns = 0;
-  const auto saved = [&](const SavedRows& rows) {
-    each_call(rows, [&](const Label& call, Nanos end_ns, Generation at, const Record* walked) {
-      if (first.whole) return;
-      first.calls.insert(call.hash());
-      // The first may hold the set-up.
-      if (!cut.take(calls_.role_of(call.name()), end_ns, walked) || ++turns == 1) return;
-      const Nanos start_ns = walked != nullptr ? end_ns - walked->duration_ns
-                                               : rows.columns.start_ns(at - rows.columns.first);
-      first.work_ns.emplace_back(own_work_ns({0, call, at, start_ns, end_ns, walked}));
-      first.whole = first.work_ns.size() == kTurnsOfUsualWork;
-    });
-    return !first.whole;
-  };
-  run_.read(rule_.barrier, rule_.from, run_.barriers.at(rule_.barrier).end, Detail::with_chains,
-            {saved, [](const auto&... /*dropped*/) { return false; }});
-  return first;
-}
-
-bool EarlyBegin::came_later(const Label& call) {
-  if (stretch_->barrier != rule_.barrier || !is_written_before(call.name(), begun_at_.name()))
-    return false;
-  if (!first_steps_) first_steps_ = read_first_steps();
-  return first_steps_->whole && !first_steps_->calls.contains(call.hash());
+// The least, since delays and periodic work only add to it.
+std::optional<Nanos> EarlyBegin::least_work_ns() const {
+  if (std::ssize(work_ns_) - std::ranges::count(work_ns_, std::optional<Nanos>()) < 2) return {};
+  return std::ranges::min(work_ns_, {}, [](auto one) { return one.value_or(INT64_MAX); });
 }
 
 void EarlyBegin::look_ahead(const StepBuilder::Asked& from, LoopCut cut) {
-  std::optional<Nanos> usual_ns = least_work_ns(work_ns_);
-  const bool in_window = std::ranges::any_of(
-      made_, [&](const Made& made) { return made.came_later == true && made.turn >= turn_ - 1; });
-  if (!usual_ns && in_window) usual_ns = least_work_ns(first_steps_.value().work_ns);
+  const std::optional<Nanos> usual_ns = least_work_ns();
   if (!usual_ns || *usual_ns < kLeastStepExcessNs) return;
   std::vector<Nanos> lengths_ns{from.end_ns - from.start_ns};
   std::vector<Label> calls{from.call};
@@ -146,16 +114,13 @@ std::optional<Generation> EarlyBegin::take(const StepBuilder::Asked& asked, cons
     const bool tells = !after_seldom_ && turn_ > 0;
     work_ns_.push_back(tells ? std::optional(own_work_ns(asked)) : std::nullopt);
     if (work_ns_.size() > kTurnsOfUsualWork) work_ns_.pop_front();
-    if (turn_++ == 0) begun_at_ = asked.call;
+    ++turn_;
   }
   if (asked.site >= made_.size()) made_.resize(asked.site + 1);
   Made& made = made_[asked.site];
   if (made.turn < 0) site_of_[asked.call.hash()] = asked.site;
-  if (made.turn != turn_) {
-    made.before = made.turn == turn_ - 1 ? std::min(made.before + 1, kTurnsOfUsualCall) : 0;
-    made.turn = turn_;
-    if (!made.came_later && turn_ > 0) made.came_later = came_later(asked.call);
-  }
+  if (made.turn != turn_)
+    made = {turn_, made.turn == turn_ - 1 ? std::min(made.before + 1, kTurnsOfUsualCall) : 0};
   const bool seldom = !began && is_seldom(made);
   if (!std::exchange(after_seldom_, seldom) && seldom) look_ahead(asked, cut);
   if (!found_ || found_->generation != asked.generation) return std::nullopt;

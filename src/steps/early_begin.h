@@ -5,13 +5,11 @@
 // Output at the end of a step whose work goes on after the loop's call has the same times. So the
 // calls' lines must show that the seldom one comes first.
 //
-// Only the last few steps and the loop's first few decide this, so that every block of steps finds
-// the same.
+// Only the last few steps decide this, so that every block of steps finds the same.
 #pragma once
 
 #include <deque>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "steps/loop_moves.h"
 
@@ -32,15 +30,6 @@ class EarlyBegin {
   struct Made {
     std::int64_t turn = -1;  // The latest in which the call was made,
     int before = 0;          // and in how many just before that one.
-    // It is written before the loop's call, and the first steps lack it, as they do an averaging
-    // window's. So it stays seldom, however many steps in a row make it.
-    std::optional<bool> came_later;
-  };
-  using Work = std::deque<std::optional<Nanos>>;
-  struct FirstSteps {
-    bool whole = false;
-    std::unordered_set<std::uint64_t> calls;  // By hash.
-    Work work_ns;
   };
   struct Found {
     Generation generation{};
@@ -49,8 +38,7 @@ class EarlyBegin {
 
   [[nodiscard]] bool is_seldom(const Made& made) const;
   [[nodiscard]] Nanos own_work_ns(const StepBuilder::Asked& asked) const;
-  [[nodiscard]] FirstSteps read_first_steps() const;
-  [[nodiscard]] bool came_later(const Label& call);
+  [[nodiscard]] std::optional<Nanos> least_work_ns() const;
   void look_ahead(const StepBuilder::Asked& from, LoopCut cut);
 
   const SavedRun& run_;
@@ -65,9 +53,7 @@ class EarlyBegin {
   std::unordered_map<std::uint64_t, std::size_t> site_of_;  // By the call's hash.
   bool after_seldom_ = false;
   // In the latest steps' generations at the loop's call, unless a seldom call came just before.
-  Work work_ns_;
-  Label begun_at_;
-  std::optional<FirstSteps> first_steps_;  // Read when they are needed.
+  std::deque<std::optional<Nanos>> work_ns_;
   std::optional<Found> found_;
 };
 

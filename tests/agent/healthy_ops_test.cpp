@@ -213,6 +213,33 @@ TEST(HealthyOps, AfterACouplingAreNoSeldomWorkOfTheRanksThatWaited) {
   }
 }
 
+// The first component writes output a step before some couplings, and the second waits for that.
+TEST(CoupledOutput, IsMostOfTheWaitThatItCauses) {
+  Scenario scenario{.ranks = 4,
+                    .ranks_per_host = 4,
+                    .splits = {{2}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::reduce, 5 * kMilli, 1},
+                             {Verb::allreduce, 2 * kMilli, 1},
+                             {Verb::sendrecv, 10 * kMicro, 0, 2},
+                             {Verb::allreduce, 10 * kMicro, 1}},
+                    .jitter = 0.01,
+                    .programs = 2};
+  for (int step = 1; step <= 240; ++step) {
+    scenario.order.insert(scenario.order.end(), {0, 1});
+    if (step % 4 == 0) scenario.order.push_back(2);
+    if (step % 48 != 47) continue;
+    scenario.order.push_back(3);
+    for (const std::uint32_t rank : {0, 1})
+      scenario.uneven_ns[{scenario.calls() - 1, rank}] = 25 * kMilli;
+  }
+  const Recorded run(scenario);
+  const auto is_unknown = [](const Cause& cause) { return cause.kind == CauseKind::unknown; };
+  const Nanos unknown_ns = run.excess_ns(is_unknown, 0, "world.split0.rank2");
+  RecordProperty("unknown_ms", static_cast<int>(unknown_ns / kMilli));
+  EXPECT_GT(run.excess_ns(is_any_op, 0, "world.split0.rank2"), 2 * unknown_ns);
+}
+
 TEST(BriefDelays, ThatRecurAreNoInterrupts) {
   for (const std::uint32_t ranks_per_host : {4U, 2U}) {
     Scenario scenario{.ranks = 4, .ranks_per_host = ranks_per_host, .steps = 6'000, .jitter = 0.01};

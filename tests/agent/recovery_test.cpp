@@ -186,22 +186,45 @@ TEST(Recovery, AKillCostsNoGenerationAtFiftyThousandASecond) {
   EXPECT_EQ(run.findings.dropped, 0);
 }
 
+Scenario scenario_to_kill(std::uint64_t seed) {
+  return random_scenario(seed, 2 + seed * 7 % 24, 30'000,
+                         seed % 2 == 0 ? Weather::calm : Weather::rough);
+}
+
+std::vector<AgentKill> random_kills(std::uint64_t seed, const Scenario& scenario) {
+  sim::Random random(seed);
+  const Nanos length_ns = Execution(scenario).end().ns + 200 * kMilli;
+  std::vector<AgentKill> kills(1 + seed % 5);
+  for (AgentKill& kill : kills) {
+    kill = {scenario.agent(random.up_to(scenario.hosts() - 1)),
+            {random.up_to(length_ns)},
+            static_cast<std::uint32_t>(random.up_to(30))};
+  }
+  std::ranges::sort(kills, {}, &AgentKill::at);
+  return kills;
+}
+
+// These jobs make and free a communicator in each step.
+TEST(Recovery, FewOldDelaysAreChargedAgain) {
+  Findings sum;
+  for (const std::uint64_t seed : {162, 539, 546}) {
+    const Scenario scenario = scenario_to_kill(seed);
+    const Execution execution(scenario);
+    Ledger ledger;
+    Job job(execution, ledger, {.spills = true, .kills = random_kills(seed, scenario)});
+    ASSERT_TRUE(job.finish());
+    sum.add(judge(execution, job, ledger));
+  }
+  RecordProperty("wrong", static_cast<int>(sum.wrong));
+  EXPECT_LT(100 * sum.wrong, sum.generations);
+}
+
 TEST(Recovery, RandomJobsLiveThroughRandomKills) {
   Findings sum;
   for (std::uint64_t seed = 0; seed < std::max<std::uint64_t>(seed_count(32), 4); ++seed) {
-    const Scenario scenario = random_scenario(seed, 2 + seed * 7 % 24, 30'000,
-                                              seed % 2 == 0 ? Weather::calm : Weather::rough);
+    const Scenario scenario = scenario_to_kill(seed);
     SCOPED_TRACE(testing::Message() << "seed " << seed << ": " << describe(scenario));
-    sim::Random random(seed);
-    const Nanos length_ns = Execution(scenario).end().ns + 200 * kMilli;
-    std::vector<AgentKill> kills(1 + seed % 5);
-    for (AgentKill& kill : kills) {
-      kill = {scenario.agent(random.up_to(scenario.hosts() - 1)),
-              {random.up_to(length_ns)},
-              static_cast<std::uint32_t>(random.up_to(30))};
-    }
-    std::ranges::sort(kills, {}, &AgentKill::at);
-    sum.add(RecoveredJob(scenario, kills).findings);
+    sum.add(RecoveredJob(scenario, random_kills(seed, scenario)).findings);
   }
   EXPECT_GT(sum.named, 20 * sum.unknown);
   EXPECT_GT(sum.generations, 10 * sum.dropped);

@@ -120,29 +120,6 @@ INSTANTIATE_TEST_SUITE_P(Steps, OutputBesideTheSum,
                          testing::Combine(testing::Values(1, 3), testing::Bool(),
                                           testing::Values(10 * kMicro, 4 * kMilli)));
 
-// With the last step that makes the further sum.
-class AveragingWindow : public StepsTest, public testing::WithParamInterface<int> {};
-
-TEST_P(AveragingWindow, LeavesEachStepItsOwnWork) {
-  // Over several blocks of steps.
-  for (int n = 1; n <= 2'100; ++n) {
-    const Nanos work_ns = (n % 10 == 0 ? 21 : 6) * kMilli;
-    const bool averages = n >= 40 && n <= GetParam();
-    if (averages) call("main:7 > averages:4 > MPI_Allreduce", work_ns);
-    // As in any real run, the first generations are walked.
-    n < 20 ? walk(kCfl, run_of("dynamics", work_ns))
-           : call(kCfl, averages ? 200 * kMicro : work_ns);
-  }
-  ASSERT_EQ(end(), 2'100U);
-  for (const bool named : {false, true}) {
-    if (named) kept = store.steps(chosen_rules(*store.saved(), {"cfl"}).at(0));
-    for (std::size_t n = 2; n <= 2'100; ++n)
-      ASSERT_NEAR(step(n).duration_ns, (n % 10 == 0 ? 22 : 6) * kMilli, kMilli) << n;
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(Steps, AveragingWindow, testing::Values(41, 43, 60, 1'100, 2'100));
-
 class DelaysAroundAMark : public StepsTest {
  protected:
   // All ranks end step 80 with means, and rank 1 then reads the forcing, in one run of one op.

@@ -57,7 +57,7 @@ ColumnRecorder::ColumnRecorder(BarrierId id, const Group& group, const Placement
 void ColumnRecorder::resume(const LogEnd& end, const std::string& reason) {
   epoch_reason_ = jump_reason_ = reason;
   next_ = raw(end.generation);
-  slow_began_ = previous_ = {end.triggered_ns.value_or(0)};
+  previous_ = {end.triggered_ns.value_or(0)};
   previous_lost_ = next_ > 0 && !end.triggered_ns;
 }
 
@@ -195,7 +195,6 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
     const Depth depth = wanted ? choose_depth(usual, triggered) : Depth::row;
     if (std::exchange(previous_lost_, false)) {
       lose(1, jump_reason_);  // Its duration is not known.
-      slow_began_ = triggered;
     } else {
       Batch& batch = sealed_ ? open_batch(rows.rows.size() - i) : batches_.back();
       RecordColumns& columns = batch.columns;
@@ -292,10 +291,6 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   const std::uint32_t links = skims && !ordinary ? kLinksInOverload
                               : slow             ? kLinksIfSlow
                                                  : kLinksIfOrdinary;
-  // Steps that couple with another component often end at the same place as those that do not. Its
-  // delay may then lie anywhere since one of them last waited.
-  const RunTime earliest = std::min(usual.began, slow_began_);
-  if (slow) slow_began_ = previous_;
   const auto start = [&](const Contender& from) {
     walker.add({.id = {placement_.self(), id_, record.generation, chains++},
                 .triggered = row.last.time,
@@ -309,7 +304,7 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
                 .path = Path(links, skims),
                 .ordinary = ordinary,
                 .skims = skims,
-                .origin = {from.lane, from.time, margin_ns, slow_ns, earliest, of_marks_,
+                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began, of_marks_,
                            static_cast<std::uint32_t>(group_.agents.size()), !record.usual_ns}});
   };
   start(row.last);

@@ -113,7 +113,6 @@ class ColumnRecorder {
   RecordSink* sink_ = nullptr;
   std::optional<Label> name_;
   std::uint64_t next_ = 0;
-  RunTime slow_began_;                   // The latest generation that was slow, or may have been.
   RunTime previous_;                     // The last trigger,
   std::uint32_t previous_key_ = kNoKey;  // and its key.
   bool previous_lost_ = false;

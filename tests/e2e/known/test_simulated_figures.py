@@ -60,3 +60,17 @@ def test_a_nodes_work_in_a_range_holds_no_hidden_delay_from_before_it(lastin):
     nodes = lastin.json("profile", "--by", "node", "--from", 50, "--to", 89)
     with promised():
         assert charged(nodes, "work_ns", node=3) < 1.25 * 40e6
+
+
+@known_issue("regress-early-walk-recharges-old-delays")
+def test_no_old_delay_is_charged_again_after_a_restart(tmp_path):
+    wrong = int(figures_of(tmp_path, "agent_test", "Recovery.FewOldDelays*", 1)["wrong"])
+    with promised():
+        assert wrong == 0
+
+
+@known_issue("regress-coupled-output-partly-unknown")
+def test_no_part_of_a_wait_for_another_components_output_is_unknown(tmp_path):
+    unknown_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.*", 1)["unknown_ms"])
+    with promised():
+        assert unknown_ms == 0
