@@ -74,3 +74,21 @@ def test_no_part_of_a_wait_for_another_components_output_is_unknown(tmp_path):
     unknown_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.*", 1)["unknown_ms"])
     with promised():
         assert unknown_ms == 0
+
+
+@known_issue("pause-of-two-nodes-adds-standing-excess")
+def test_a_pause_of_two_nodes_is_charged_once(lastin):
+    pauses = [{"kind": "pause", "node": node, "at_us": 657_466, "us": 1_066_000}
+              for node in ((2,) if CONTROL else (2, 3))]
+    periods = {"output3": 12, "output2": 64, "output1": 4}
+    ops = [*({"name": name, "us": 10, "every": every, "arrive": name, "after": [{"op": "work"}]}
+             for name, every in periods.items()),
+           {"name": "work", "us": 5000, "jitter_us": 50, "arrive": "step",
+            "after": [{"barrier": name, "lag": 8} for name in ("step", "output2")]}]
+    record(lastin, "a", {
+        "nodes": 4, "steps": 240, "seed": 109_367, "ops": ops,
+        "barriers": dict.fromkeys(["step", *periods], "all"),
+        "simulation": {"nodes_per_host": 2, "faults": pauses}}, "--simulate")
+    top = lastin.json("top", "--by", "op")
+    with promised():
+        assert charged(top) < 1.15 * 1.066e9
