@@ -120,6 +120,10 @@ bool Profiler::idle() const {
          std::ranges::all_of(recorders_, [](const auto& entry) { return entry.second.idle(); });
 }
 
+void Profiler::pass_over_lost_walks(const std::string& failure) {
+  for (auto& [id, recorder] : recorders_) recorder.pass_over_lost_walks(failure);
+}
+
 void Profiler::close(const std::string& failure) {
   for (auto& [id, recorder] : recorders_) recorder.close(failure);
 }

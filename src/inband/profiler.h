@@ -43,6 +43,8 @@ class Profiler {
   void stop(const std::string& reason);
   // No record is unfinished.
   [[nodiscard]] bool idle() const;
+  // As in Recorder.
+  void pass_over_lost_walks(const std::string& failure);
   void close(const std::string& failure);
 
  private:

@@ -202,7 +202,28 @@ void Recorder::on_fragment(const Fragment& fragment) {
 }
 
 void Recorder::advance() {
-  while (drafts_.size() > unwalked_ && finish(drafts_.front())) retire_front();
+  while (drafts_.size() > unwalked_ &&
+         (finish(drafts_.front()) || drop_if_overtaken(drafts_.front()))) {
+    retire_front();
+  }
+}
+
+void Recorder::pass_over_lost_walks(const std::string& failure) {
+  failure_ = failure;
+  advance();
+}
+
+bool Recorder::drop_if_overtaken(const Draft& draft) {
+  const auto is_back = [&](Draft& later) {
+    return &later != &draft && later.chain_count > 0 &&
+           std::ranges::all_of(later.chains(), &Assembly::whole);
+  };
+  if (!failure_ || draft.has_chains || shared_.post.now() - draft.triggered <= kBehindNs ||
+      std::none_of(drafts_.rbegin(), drafts_.rend(), is_back)) {
+    return false;
+  }
+  drop(std::string(drop_text::kUnwalkedSince) + *failure_);
+  return true;
 }
 
 void Recorder::on_peer_answer(ByteReader& in) {

@@ -71,6 +71,9 @@ class Recorder {
   [[nodiscard]] bool idle() const { return drafts_.empty(); }
   // Drops what is unfinished, and each later generation.
   void stop(const std::string& reason);
+  // From now on it drops an old generation whose walk a later one's has overtaken, so that the
+  // later one can ask its peers while they are still there.
+  void pass_over_lost_walks(const std::string& failure);
   // Drops what is unfinished, for the reason `failure`, and ends the barrier.
   void close(const std::string& failure);
 
@@ -104,6 +107,7 @@ class Recorder {
   std::optional<Nanos> usual_ns(Nanos duration_ns);
   bool walks_are_behind();
   bool finish(Draft& draft);
+  bool drop_if_overtaken(const Draft& draft);
   bool finish_unwalked(Draft& draft);
   void take_chains(Draft& draft);
   [[nodiscard]] bool crowded() const { return drafts_.size() > capacity_ / 4; }
@@ -151,6 +155,7 @@ class Recorder {
   std::optional<Nanos> usual_ns_;
   Nanos usual_at_ns_ = 0;
   std::optional<std::string> stopped_;
+  std::optional<std::string> failure_;
   bool closed_ = false;
 };
 

@@ -126,16 +126,24 @@ void Core::on_failure() {
   on_work_done();
 }
 
+std::string Core::reason_for_logs() const {
+  if (!failure()) return "";
+  return failure_reason().ends_only_profiling()
+             ? fmt::format("{} when {}", kRecordingStopped, failure()->sentence())
+             : failure()->sentence();
+}
+
+void Core::on_half_lingered() {
+  if (!draining_) guard([&] { profiler_->pass_over_lost_walks(reason_for_logs()); });
+}
+
 void Core::on_work_done() {
   if (!draining_) guard([&] { profiler_->totals().finish(); });
 }
 
 bool Core::drain() {
   if (!std::exchange(draining_, true) && profiler_) {
-    std::string reason = failure() ? failure()->sentence() : "";
-    if (failure() && failure_reason().ends_only_profiling()) {
-      reason = fmt::format("{} when {}", kRecordingStopped, reason);
-    }
+    const std::string reason = reason_for_logs();
     profiler_->close(reason);
     close_logs(reason);
   }

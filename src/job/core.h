@@ -135,6 +135,8 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void pass_on_start(ByteWriter& word) final;
   void on_start(LocalTime at) final;
   void on_failure() final;
+  void on_half_lingered() final;
+  [[nodiscard]] std::string reason_for_logs() const;
   void on_work_done() final;
   void on_recording_stopped(const std::string& reason) final;
   bool drain() final;

@@ -171,7 +171,6 @@ void Lifecycle::learn(const FailureReason& reason, std::optional<NodeId> from) {
 
 void Lifecycle::halt() {
   if (reason_.empty() || failure_) return;
-  halt_due_ = LocalTime::never();
   failure_ = reason_.explain(layout_);
   listener_.on_failure();
 }
@@ -264,7 +263,11 @@ void Lifecycle::review() {
 }
 
 void Lifecycle::on_timer(LocalTime now) {
-  if (now >= halt_due_) halt();
+  if (now >= halt_due_) {
+    halt_due_ = LocalTime::never();
+    halt();
+    listener_.on_half_lingered();
+  }
   if (now < due_) return;
   due_ = LocalTime::never();
   if (ending()) {

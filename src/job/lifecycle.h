@@ -30,6 +30,8 @@ class Lifecycle {
     virtual void pass_on_start(ByteWriter& /*word*/) {}
     virtual void on_start(LocalTime at) = 0;
     virtual void on_failure() = 0;
+    // Half of the time for which survivors stay has passed.
+    virtual void on_half_lingered() = 0;
     // No more ops will run anywhere. What it sends now is still delivered. It may be told again.
     virtual void on_work_done() {}
     virtual void on_recording_stopped(const std::string& reason) = 0;

@@ -232,6 +232,30 @@ TEST_P(Stalls, EverySurvivorOfADeathIsToldWhoDied) {
   }
 }
 
+// The walks of the steps before it wait for the dead node.
+TEST_P(Stalls, ADelayJustBeforeADeathKeepsItsCause) {
+  Json workload = model();
+  workload["ops"][1]["on"] = "last";
+  workload["groups"] = {{"early", {0, 62}}, {"last", {63, 63}}};
+  const std::uint32_t late = pick(1, 55);
+  workload["delays"] = {delay("quick", late, kSettled, 8'000)};
+  const double triggered_us = arrival_us(workload, late);
+  std::size_t behind_a_drop = 0;
+  for (double after_us = 500; after_us < 40'000; after_us += 4'000) {
+    SCOPED_TRACE(after_us);
+    Trial trial(
+        with(workload, {{"kind", "kill"}, {"node", 63}, {"at_us", triggered_us + after_us}}),
+        {.settings = {.node_timeout_ns = 5 * kSecond}});
+    EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
+    const Ledger::Log& log = trial.ledger().log("step");
+    const auto record = std::ranges::find(log.records, Generation{kSettled}, &Record::generation);
+    if (record == log.records.end()) continue;
+    EXPECT_TRUE(blames(*record, CauseKind::op, late, "quick"));
+    behind_a_drop += log.dropped.contains(Generation{kSettled - 1}) ? 1 : 0;
+  }
+  EXPECT_GT(behind_a_drop, 0U);
+}
+
 TEST_P(Stalls, ANodeCutOffEvenFromItsOwnHostAccusesNobody) {
   Trial trial(with(model(), fault("cut", 0, arrival_us(model(), 63) + pick(0, 6'000), 30e6)),
               {.settings = {.node_timeout_ns = 5 * kSecond}});
