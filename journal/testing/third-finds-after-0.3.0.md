@@ -78,6 +78,10 @@ A process that an earlier test had left spinning would also fail one part alone.
 
 With stalls that no scheduler sees, 1 to 2% of the delays inside a collective under MPICH read `unknown`. That was not traced, and real stalls did not show it.
 
+## What the whole gate then found
+
+Two schedules failed, both by the product's fault: [delay-before-a-death-reads-unknown](../bugs/delay-before-a-death-reads-unknown.md) and [divided-steps-read-as-further-runs](../bugs/divided-steps-read-as-further-runs.md).
+
 ## Stored answers that changed
 
 Five answers in the fixtures of 0.3.0 differ. Another model confirmed from the stored generations that the old ones were wrong. `tests/e2e/corrections.py` pins each new figure.

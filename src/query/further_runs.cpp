@@ -75,6 +75,26 @@ struct CountedOp {
   std::vector<RunCounts> counts;    // By node.
 };
 
+// A step that a slice's end divides gives some nodes a run more there, and the others in the next.
+// Against the lower median both count, so what the median node has beyond it is nobody's surplus.
+void even_out(std::span<RunCounts> counts) {
+  std::vector<double> more_runs;
+  std::vector<double> more_ns;
+  for (const RunCounts& one : counts) {
+    if (one.runs <= 0) continue;
+    more_runs.push_back(one.runs - one.peers_runs);
+    more_ns.push_back(one.more_ns);
+  }
+  if (more_runs.empty()) return;
+  const double usual_runs = std::max(lower_median(more_runs), 0.0);
+  const double usual_ns = std::max(lower_median(more_ns), 0.0);
+  for (RunCounts& one : counts) {
+    if (one.runs <= 0) continue;
+    one.peers_runs += usual_runs;
+    one.more_ns -= usual_ns;
+  }
+}
+
 CountedOp count_runs(const OpTable& table, std::span<const Span> spans) {
   const std::size_t nodes = table.cells.size() / spans.size();
   CountedOp op{.counts = std::vector<RunCounts>(nodes)};
@@ -84,6 +104,7 @@ CountedOp count_runs(const OpTable& table, std::span<const Span> spans) {
     for (std::size_t node = 0; node < nodes; ++node)
       op.counts[node].add(cells[node], op.medians.back(), spans[slice]);
   }
+  even_out(op.counts);
   return op;
 }
 

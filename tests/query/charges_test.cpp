@@ -209,6 +209,26 @@ TEST(GeneratedCharges, DelaysOfOpsUnderAnyBarriers) {
   });
 }
 
+// Around each delay that spans the end of a second, one node has a run more, and then the other.
+TEST(GeneratedCharges, RunsThatSecondsDivideUnevenlyAreNoFurtherRuns) {
+  for (const std::uint32_t nodes : {2, 4}) {
+    Json workload = Json::parse(R"({"steps": 200, "barriers": {"step": "all"}, "ops": [{"name":
+      "work", "us": 100000, "jitter_us": 100, "after": [{"barrier": "step", "lag": 1}],
+      "arrive": "step"}]})");
+    workload["nodes"] = nodes;
+    for (std::uint32_t step = 5; step < 200; step += 10) {
+      for (std::uint32_t node = step / 10 % 2; node < nodes; node += 2)
+        workload["delays"].push_back(
+            {{"op", "work"}, {"node", node}, {"step", step}, {"us", 300'000}});
+    }
+    SimulatedStore store;
+    std::vector<Source> sources;
+    record_workload(workload, store, sources);
+    const Ranking ranking = top(sources, {.by = By::node});
+    EXPECT_LT(sum_of(ranking.items, "standing_ns"), 50 * kMilli) << dump(ranking.items);
+  }
+}
+
 TEST(GeneratedCharges, PausesAndCutsUnderAnyBarriers) {
   for_seeds(12, {}, [](sim::Random& random, SimulatedStore& store) {
     const int lag = any_of(random, {1, 2, 8});
