@@ -253,6 +253,13 @@ def test_a_run_that_still_saves_is_not_deleted_after_its_script_has_ended(lastin
         assert "still recording" in lastin.refused("delete", "--run", "night", *store)
 
 
+def test_a_run_that_outlives_its_script_is_open_until_it_dies(lastin):
+    store = Collectors(lastin).start().ready().flags
+    with outliving_its_script(lastin, "run", store, mpirun(MPICH, 2, SAMPLE_NODE, FOREVER)):
+        assert [run["state"] for run in lastin.json("runs", *store)] == ["open"]
+    wait_until(lambda: lastin.json("runs", *store)[0]["state"] == "incomplete", 60, "its end")
+
+
 def test_an_mpi_job_that_outlives_its_script_is_open(lastin, edges):  # noqa: F811
     store = Collectors(lastin).start().ready().flags
     with outliving_its_script(lastin, "mpi", store, mpirun(OPENMPI, 2, edges(), "hang")):

@@ -9,6 +9,7 @@
 
 #include "agent/process/handover.h"
 #include "job/environment.h"
+#include "job/job_holds.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
