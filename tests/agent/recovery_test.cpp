@@ -205,18 +205,11 @@ std::vector<AgentKill> random_kills(std::uint64_t seed, const Scenario& scenario
 }
 
 // These jobs make and free a communicator in each step.
-TEST(Recovery, FewOldDelaysAreChargedAgain) {
-  Findings sum;
+TEST(Recovery, NoOldDelayIsChargedAgain) {
   for (const std::uint64_t seed : {162, 539, 546}) {
     const Scenario scenario = scenario_to_kill(seed);
-    const Execution execution(scenario);
-    Ledger ledger;
-    Job job(execution, ledger, {.spills = true, .kills = random_kills(seed, scenario)});
-    ASSERT_TRUE(job.finish());
-    sum.add(judge(execution, job, ledger));
+    EXPECT_EQ(RecoveredJob(scenario, random_kills(seed, scenario)).findings.wrong, 0) << seed;
   }
-  RecordProperty("wrong", static_cast<int>(sum.wrong));
-  EXPECT_LT(100 * sum.wrong, sum.generations);
 }
 
 TEST(Recovery, RandomJobsLiveThroughRandomKills) {

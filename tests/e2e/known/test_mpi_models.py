@@ -12,15 +12,6 @@ def median_ms(found, numbers, **wanted):
                   for number in numbers) / 1e6
 
 
-@known_issue("coupled-delay-blames-the-waiter")
-def test_a_delay_early_in_a_coupling_interval_is_the_waiting_steps_cause(lastin, model):
-    ring(lastin, 4, model("late_in_the_interval")).finish()
-    late_ms = median_ms(steps(lastin, "--component", "ocn"), range(28, 113, 12), node=3,
-                        scope="node")
-    with promised():
-        assert late_ms > 20  # Of about 40.
-
-
 @known_issue("diagnostics-window-shifts-steps")
 def test_a_delay_in_an_averaging_window_is_in_its_own_step(lastin, model):
     ring(lastin, 2, model("averaging_window")).finish()

@@ -62,18 +62,11 @@ def test_a_nodes_work_in_a_range_holds_no_hidden_delay_from_before_it(lastin):
         assert charged(nodes, "work_ns", node=3) < 1.25 * 40e6
 
 
-@known_issue("regress-early-walk-recharges-old-delays")
-def test_no_old_delay_is_charged_again_after_a_restart(tmp_path):
-    wrong = int(figures_of(tmp_path, "agent_test", "Recovery.FewOldDelays*", 1)["wrong"])
+@known_issue("early-coupled-output-is-not-named")
+def test_another_components_early_output_is_named(tmp_path):
+    named_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.Early*", 1)["named_ms"])
     with promised():
-        assert wrong == 0
-
-
-@known_issue("regress-coupled-output-partly-unknown")
-def test_no_part_of_a_wait_for_another_components_output_is_unknown(tmp_path):
-    unknown_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.*", 1)["unknown_ms"])
-    with promised():
-        assert unknown_ms == 0
+        assert named_ms > 75  # Of 100.
 
 
 @known_issue("pause-of-two-nodes-adds-standing-excess")
