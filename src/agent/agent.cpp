@@ -338,6 +338,7 @@ void Agent::restore_early_ends() {
   ByteReader in(bytes);
   dated_ = NodeSet::decode(in);
   if (in.u8() != 0) first_gone_ = in.node();
+  witnesses_ = NodeSet::decode(in);
   early_ends_.merge(in);
 }
 
@@ -346,6 +347,7 @@ void Agent::save_early_ends() const {
   dated_.encode(known);
   known.u8(first_gone_ ? 1 : 0);
   if (first_gone_) known.id(*first_gone_);
+  witnesses_.encode(known);
   early_ends_.encode(known);
   inheritance_.ends->rewrite(known.view());
 }
@@ -360,7 +362,7 @@ void Agent::on_early_ends(NodeId from, ByteReader& in) {
 // The ends go to all agents, and word of who has heard of them up to the first.
 void Agent::spread_early_ends(NodeId from, bool has_news) {
   witnesses_.add(config().self);
-  if (has_news) save_early_ends();
+  save_early_ends();
   ByteWriter& out = compose(mesh(), Topic::ending);
   witnesses_.encode(out);
   early_ends_.encode(out);
