@@ -10,7 +10,7 @@ from conftest import BUILD, wait_until
 from edge_jobs import (  # noqa: F401
     agent_of, edges, kill_helpers, rank_process, ranks_of, wait_for_saved)
 from live_run import is_gone, kill_all
-from model_jobs import Cluster, model, processes_on, steps  # noqa: F401
+from model_jobs import Cluster, model, processes_on, ring, steps  # noqa: F401
 from mpi_programs import build, each_library, mpirun, sanitizer_options, saved  # noqa: F401
 from standing import Collectors
 from test_mpi_harmless import build_plain
@@ -121,6 +121,23 @@ def test_a_stopped_keeper_is_continued_before_communicators_are_overwritten(last
     assert {row["barrier"]: (row["state"], row["saved"] + row["dropped"])
             for row in lastin.json("barriers")} == {
         "world": ("ended", 20), "world.dup0": ("ended", solves * calls)}
+
+
+def test_a_keepers_pause_ends_before_communicators_are_overwritten(lastin, model):
+    job = ring(lastin, 1, model("paced_churn"))
+    wait_for_saved(lastin, 20)
+    [rank] = ranks_of(job.process, model("paced_churn").name)
+    for _ in range(11):
+        agent = agent_of(rank)
+        agent.kill()
+        wait_until(lambda: is_gone(agent))
+    (lastin.folder / "begin").touch()
+    wait_until(lambda: sum(row["saved"] + row["dropped"] for row in lastin.json("barriers"))
+               > 2_400_000, 120, "all generations")
+    (lastin.folder / "go").touch()
+    job.finish()
+    assert lastin.json("runs")[0]["state"] == "ended"
+    assert len(saved(lastin)) == 40
 
 
 def test_finalize_does_not_wait_for_a_rank_that_left_after_all_helpers_died(lastin, monkeypatch):
