@@ -62,14 +62,25 @@ class LastFailure {
   std::string what_;
 };
 
+// The holders of the lifeline, which JobCollectors::start() has made the owners of two pipes.
+struct Holders {
+  // Whichever is likely to last longer: a keeper is replaced if it is killed, and its rank is not.
+  [[nodiscard]] JobProcesses to_show() const {
+    return {own, heir.pid != 0 && heir.fate() == Fate::alive ? heir : starter};
+  }
+
+  ProcessMark own = ProcessMark::of(getpid());
+  ProcessMark starter = ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN));
+  ProcessMark heir = ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN));
+};
+
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended,
                                 LastFailure& failure) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   Fd lock;
-  const JobProcesses processes{ProcessMark::of(getpid()),
-                               ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN))};
+  const Holders holders;
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -82,7 +93,7 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
             !inspection.heartbeats.empty();
     if (!inspection.health || watched[0].revents != 0) continue;
     if (!health) lock = folder.lock_status(daemon.slot());
-    folder.show_status(inspection, lock, processes);
+    folder.show_status(inspection, lock, holders.to_show());
     if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
   }
   leave_footprint(folder, daemon.slot(), health.value_or(Health{}));
