@@ -198,6 +198,15 @@ def test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do(lastin):
     record(lastin, OPENMPI, 2, "env", "SLURM_STEP_ID=0", program, "in_step", status=4)
 
 
+def test_an_exit_in_a_slurm_step_runs_the_handlers_of_libraries(lastin):
+    tool = build_plain(lastin.folder / "tool.so", "exit_handler_library.c", "-shared", "-fPIC")
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE",
+                          "-Wl,--no-as-needed", tool)
+    (lastin.folder / "go").touch()
+    record(lastin, OPENMPI, 1, "env", "SLURM_STEP_ID=0", program, "on_cue", status=3)
+    assert (lastin.folder / "status").read_text() == "3\n"
+
+
 @pytest.mark.fault
 def test_finalize_does_not_wait_for_a_rank_that_was_allowed_to_leave(lastin, monkeypatch):
     monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
