@@ -34,6 +34,15 @@ def test_a_callback_that_fails_on_one_rank_does_not_hang_finalize(lastin, build)
     assert len(saved(lastin)) == 5
 
 
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_a_handler_that_finalizes_inside_a_call_ends_the_job(lastin, transport):
+    program = build_plain(lastin.folder / "program", "finalizes_in_handler.c", "-D_GNU_SOURCE",
+                          "-rdynamic")
+    record(lastin, OPENMPI, 3, program, timeout=60,
+           env={**os.environ, "LASTIN_TRANSPORT": transport})
+    assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
+
+
 def test_a_callback_that_is_slow_on_one_rank_loses_nothing(lastin, build):
     record(lastin, OPENMPI, 3, build(OPENMPI, "callbacks.c"), "slow")
     assert len(saved(lastin)) == 5
