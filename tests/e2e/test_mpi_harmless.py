@@ -207,6 +207,13 @@ def test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do(lastin):
     record(lastin, OPENMPI, 2, "env", "SLURM_STEP_ID=0", program, "in_step", status=4)
 
 
+def test_a_programs_own_function_named_on_exit_is_not_called(lastin):
+    source = "void _exit(int); void on_exit(void) { _exit(9); } int main(void) { return 4; }"
+    subprocess.run(["gcc", "-xc", "-", "-o", lastin.folder / "own"], input=source, text=True,
+                   check=True)
+    lastin.run("mpi", "--", "./own", status=4)
+
+
 def test_an_exit_in_a_slurm_step_runs_the_handlers_of_libraries(lastin):
     tool = build_plain(lastin.folder / "tool.so", "exit_handler_library.c", "-shared", "-fPIC")
     program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE",

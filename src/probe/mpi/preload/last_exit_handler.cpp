@@ -3,6 +3,9 @@
 #include <cstdlib>
 #include <utility>
 
+#include "probe/mpi/preload/loaded_object.h"
+#include "timeline/libraries.h"
+
 namespace lastin::mpi {
 namespace {
 
@@ -16,7 +19,13 @@ constinit void* last_argument = nullptr;
 
 void keep_last_place_at_exit() {
   if (std::exchange(has_last_place, true)) return;
-  on_exit(
+  // ISO C leaves that name to programs, and theirs would be found first.
+  const auto libc = LoadedObject::find([](const LoadedObject& object) {
+    return timeline::file_starts_with(object.path(), {"libc.", "libc-"}) &&
+           object.defines("on_exit");
+  });
+  if (!libc) return;
+  reinterpret_cast<decltype(&on_exit)>(libc->address_of("on_exit"))(
       [](int status, void* /*unused*/) {
         if (last_handler != nullptr) last_handler(status, last_argument);
       },
