@@ -32,6 +32,15 @@ def test_a_rank_that_spins_in_a_handler_is_named_without_perf_events(lastin, mod
         assert told["held_up_by"] == "1"
 
 
+@known_issue("handlers-call-hides-a-hang")
+def test_a_rank_whose_handler_has_called_mpi_still_waits(lastin, model):
+    job = ring(lastin, 2, model("polling_handler"))
+    job.says("step 20")
+    job.has_run()
+    with promised():
+        wait_until(lambda: (one := hang(lastin)) and one["held_up_by"] == "1", 6, "its culprit")
+
+
 @known_issue("second-death-is-not-named")
 def test_ranks_that_die_a_second_apart_both_hold_the_job_up(lastin, model):
     job = Job(lastin, [*OPENMPI.launcher(), *YIELDING, "--enable-recovery", "-n", 4,
