@@ -16,7 +16,7 @@ The standard does not allow that in a handler, but programs do it.
 | A time limit for such a rank | The others would still wait for it. |
 | It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. |
 
-**Cost.** Agents have one more kind of message, which those of 0.4.0 refuse. If the meeting does work, and some ranks hear of this just before it ends, the others wait 5 s for them.
+**Cost.** Agents have one more kind of message, which those of 0.4.0 refuse. A rank that gets through the first meeting before it hears of this waits 5 s at the next.
 
 **Left.** With no agent, the ranks wait for the node timeout. A call that lastin does not wrap is not known to be under way. Open MPI can hang here alone too.
 
