@@ -145,6 +145,63 @@ Nanos unexplained_waits_ns(const StepLeg& leg, std::span<const CauseSum> causes,
   return std::max<Nanos>(sum_ns, 0);
 }
 
+// The ops that a generation ran beyond the usual path, each with the time that it added.
+using AddedOps = std::map<std::uint64_t, Nanos>;
+
+// A generation that ends with another op than usual was held only against its like, so its walk
+// has found nothing seldom in it. A further call also gives the usual op beside it another name,
+// and that one is known by its length.
+AddedOps added_ops(const StepLeg& leg, const StepJudge::Facts& step) {
+  const Chain& chain = *leg.chain();
+  const std::vector<const Record*> paths = step.usual.paths_like(leg);
+  if (leg.runs > 1 || chain.fold || chain.links.empty() || paths.size() < kLeastUsualPaths ||
+      step.usual.has_on_path(chain.links.front().op))
+    return {};
+  const Chain& usual = paths[(paths.size() - 1) / 2]->chains.front();
+  if (usual.fold) return {};
+  AddedOps added;
+  AddedOps lacking;
+  for (const Link& link : chain.links) {
+    if (!is_in_call(link.op) && !is_outsider(link.node, step) && !step.usual.has_on_path(link.op))
+      added[link.op.hash()] += link.duration_ns;
+  }
+  leg.longest->each_cause([&](const Cause& known) {
+    if (const auto op = added.find(known.op.hash()); op != added.end())
+      op->second -= known.excess_ns();
+  });
+  for (const Link& link : usual.links) {
+    if (!is_in_call(link.op) && std::ranges::count(chain.links, link.op, &Link::op) == 0)
+      lacking[link.op.hash()] += link.duration_ns;
+  }
+  Nanos moved_ns = 0;
+  for (const auto& [hash, length_ns] : lacking) {
+    const auto off_ns = [usual_ns = length_ns](const auto& op) {
+      return std::abs(op.second - usual_ns);
+    };
+    const auto renamed = std::ranges::min_element(added, {}, off_ns);
+    if (renamed != added.end() && off_ns(*renamed) <= length_ns / kLeastRemainderPart) {
+      added.erase(renamed);
+    } else {
+      moved_ns += length_ns;
+    }
+  }
+  // Any of the others may hold what is left of the usual ones.
+  for (auto& [hash, time_ns] : added) time_ns -= moved_ns;
+  std::erase_if(added, [](const auto& op) { return op.second < kLeastStepExcessNs; });
+  return added;
+}
+
+// A run that is a cause already, for having been late, is not counted twice.
+void add_to_run(std::vector<CauseSum>& causes, const Cause& more) {
+  const auto late = std::ranges::find_if(causes, [&](const CauseSum& sum) {
+    const Cause& known = sum.cause;
+    return same_culprit(known, more) && known.op_id == more.op_id && known.runs == 1 &&
+           more.runs == 1 && known.typical_ns >= more.excess_ns();
+  });
+  if (late == causes.end()) return void(add_cause(causes, {more}));
+  late->cause.typical_ns -= more.excess_ns();
+}
+
 void lower_excess(Cause& cause, Nanos to_ns) {
   if (to_ns < cause.excess_ns() / kLeastRemainderPart) to_ns = 0;
   if (cause.kind == CauseKind::op && cause.typical_ns > 0) {
@@ -320,14 +377,16 @@ void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos m
   if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
 }
 
-// An op that outlasts the whole usual leg cannot have run like that in the usual step.
+// An op that outlasts the whole usual leg cannot have run like that in the usual step. Nor has one
+// that the usual path lacks.
 void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
   const UsualStep& usual = step.usual;
   const Record& record = *held.leg->longest;
   const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
+  AddedOps added = added_ops(*held.leg, step);
   for (CauseSum& runs : ops_on(record.chains.front())) {
     Cause& op = runs.cause;
-    if (op.duration_ns <= usual_ns) break;
+    if (op.duration_ns <= usual_ns && added.empty()) break;
     Nanos part_ns = op.duration_ns;
     Nanos margin_ns = record.margin_ns.value_or(0);
     record.each_cause([&](const Cause& known) {
@@ -336,7 +395,14 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       if (known.scope == CauseScope::node && known.node == record.ready_last)
         margin_ns -= known.excess_ns();
     });
-    if (part_ns <= usual_ns) continue;
+    if (part_ns <= usual_ns) {
+      const auto more = added.find(op.op.hash());
+      if (more == added.end()) continue;
+      // Without a lead, the work of all cannot be told from that of two ranks.
+      part_ns = std::min({part_ns, more->second, others_lead_ns(record, runs, margin_ns)});
+      if (2 * part_ns <= more->second) continue;
+      more->second -= part_ns;
+    }
     Nanos room_ns = held.excess_ns() - sum_of_excess_ns(held.causes);
     if (!is_in_call(op.op) && !is_outsider(op.node, step))
       room_ns -= unexplained_waits_ns(*held.leg, held.causes, step);
@@ -370,7 +436,7 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       op.kind = kind;
       op.scope = scope;
       op.duration_ns = op.typical_ns + time_ns;
-      if (time_ns > 0) add_cause(held.causes, {op});
+      if (time_ns > 0) add_to_run(held.causes, op);
     };
     add(CauseKind::op, CauseScope::node, parts.own_ns);
     add(CauseKind::op, CauseScope::all, parts.common_ns);
