@@ -1,5 +1,5 @@
-// In step 60 rank 1 waits two seconds for a lock on the file `grid`. In the second of them it is
-// stopped for a moment, ten times.
+// In step 60 rank 1 waits two seconds for a lock on the file `grid`. Meanwhile it is
+// stopped for a moment, fifteen times.
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/file.h>
@@ -12,10 +12,10 @@ static void read_grid(void) {
   const int held = open("grid", O_CREAT | O_RDWR, 0600), wanted = open("grid", O_RDWR);
   flock(held, LOCK_EX);
   if (fork() == 0) {
-    nap(500000);
-    for (int i = 0; i < 10; ++i) {
+    nap(200000);
+    for (int i = 0; i < 15; ++i) {
       if (!CONTROL) kill(self, SIGSTOP), nap(5000), kill(self, SIGCONT);
-      nap(145000);
+      nap(115000);
     }
     _exit(0);
   }
