@@ -13,7 +13,7 @@ from live_run import is_gone, kill_all
 from model_jobs import Cluster, model, processes_on, ring, steps  # noqa: F401
 from mpi_programs import build, each_library, mpirun, sanitizer_options, saved  # noqa: F401
 from standing import Collectors
-from test_mpi_harmless import build_plain
+from test_mpi_harmless import build_plain, physics
 from whole_job import suspended
 
 
@@ -72,6 +72,20 @@ def test_a_restart_uses_neither_the_programs_variables_nor_its_files(lastin, edg
     assert job.wait(timeout=60) == 0
     assert_ended_whole(lastin, 40)
     assert data.read_text() == ".."
+
+
+def test_a_new_keeper_names_the_calls_of_a_program_that_was_rebuilt(lastin):
+    program = build_plain(lastin.folder / "model", "rebuilt.c", physics(lastin, "history"))
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program))
+    wait_for_saved(lastin, 1)
+    os.replace(build_plain(lastin.folder / "new", "rebuilt.c", lastin.folder / "libphysics.so"),
+               program)
+    rank = ranks_of(job, "model")[0]
+    kill_helpers(rank)
+    agent_of(rank)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert saved(lastin)[1]["call"].startswith("main:")
 
 
 def test_a_new_keeper_waits_for_a_stopped_rank_and_leaves_no_false_note(lastin, edges):
