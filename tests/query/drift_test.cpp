@@ -26,6 +26,24 @@ TEST(Drift, OfAllRanksIsNotAlwaysSlow) {
   EXPECT_GT(worst["drift_ns"], 1.8e9);
 }
 
+// Its pattern is for tests/e2e/known/test_simulated_figures.py.
+TEST(Drift, TwoSpellsOfAllRanksAreChargedInFull) {
+  using mpi_sim::Verb;
+  mpi_sim::Scenario scenario{.ranks_per_host = 2,
+                             .step = {{Verb::sendrecv, 6 * kMilli}, {Verb::allreduce, 3 * kMilli}},
+                             .steps = 1'200,
+                             .jitter = 0.01};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step) {
+    scenario.marks.insert({2 * step, {step + 1}});
+    if (step - 250 < 100 || step - 1'000 < 100) scenario.common_ns[2 * step + 1] = 8 * kMilli;
+  }
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
+  const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+  EXPECT_NEAR(worst["lost_ns"], 1.6e9, 0.2e9);
+  RecordProperty("pattern", worst["pattern"].get<std::string>());
+}
+
 // The op recovers in the last slice, of which the range has only the start.
 TEST(Drift, OfARangeHasTheTimeThatItsOwnStepsTook) {
   OpTable table{.op = Label("physics")};
