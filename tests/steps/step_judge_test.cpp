@@ -55,36 +55,40 @@ TEST(StepJudge, AWaitWithNoKnownCauseIsNotPutOnTheUsualWork) {
   }
 }
 
-// The usual path is 16 ms of dynamics, and then 4 ms of mixing that end at the sum. Returns what
-// each op is charged in a step with another.
-std::map<std::string, Nanos> charged_ms(const std::vector<std::pair<const char*, Nanos>>& ops_ms,
-                                        Nanos delay_ms = 0, bool peers_wait = true) {
-  const auto leg_of = [&](const std::vector<std::pair<const char*, Nanos>>& ops) {
-    Record record{.chains = {Chain{}}};
-    for (const auto& [name, ms] : ops) {
-      record.chains[0].links.push_back({NodeId{0}, Label(name), OpId{}, ms * kMilli});
-      record.chains[0].links.back().activity =
-          std::make_shared<const Activity>(Activity{.peers_ns = peers_wait ? 0 : ms * kMilli});
-      record.duration_ns += ms * kMilli;
-    }
-    record.margin_ns = peers_wait ? record.duration_ns : 0;
-    return record;
-  };
+using OpsMs = std::vector<std::pair<std::string, Nanos>>;  // The latest first.
+using ChargedMs = std::map<std::string, Nanos>;
+
+// Each op was done sooner on the other ranks.
+Record path_of(const OpsMs& ops, Nanos margin_ms) {
+  Record record{.margin_ns = margin_ms * kMilli, .chains = {Chain{}}};
+  for (const auto& [name, ms] : ops) {
+    Link& link = record.chains[0].links.emplace_back(Link{{}, Label(name), {}, ms * kMilli});
+    link.activity = std::make_shared<const Activity>(Activity{.peers_ns = 0});
+    record.duration_ns += link.duration_ns;
+  }
+  return record;
+}
+
+Record with_delay(Record record, std::size_t link, Nanos delay_ms) {
+  const Link& late = record.chains[0].links[link];
+  record.cause = {.op = late.op,
+                  .duration_ns = late.duration_ns,
+                  .typical_ns = late.duration_ns - delay_ms * kMilli};
+  return record;
+}
+
+// The usual path is 16 ms of dynamics, and then 4 ms of mixing that end at the sum.
+ChargedMs charged_ms(const Record& record, Nanos usual_margin_ms = 0) {
   UsualStep usual;
   StepPhase phase{.runs = 1, .duration_ns = 20 * kMilli};
   StepLeg leg{.runs = 1, .duration_ns = phase.duration_ns};
-  leg.longest = std::make_shared<const Record>(leg_of({{"mixing", 4}, {"dynamics", 16}}));
+  leg.longest =
+      std::make_shared<const Record>(path_of({{"mixing", 4}, {"dynamics", 16}}, usual_margin_ms));
   for (int step = 0; step < 9; ++step) usual.learn({&phase, 1}, phase.duration_ns, {&leg, 1});
-  Record record = leg_of(ops_ms);
-  if (const Link& last = record.chains[0].links[0]; delay_ms > 0) {
-    record.cause = {.op = last.op,
-                    .duration_ns = last.duration_ns,
-                    .typical_ns = last.duration_ns - delay_ms * kMilli};
-    leg.causes = {{*record.cause}};
-  }
+  if (record.cause) leg.causes = {{*record.cause}};
   leg.longest_ns = leg.duration_ns = phase.duration_ns = record.duration_ns;
   leg.longest = std::make_shared<const Record>(record);
-  std::map<std::string, Nanos> charged;
+  ChargedMs charged;
   for (const CauseSum& sum :
        StepJudge::judge({usual, {&phase, 1}, {&leg, 1}, leg.duration_ns, {}}).causes) {
     charged[std::string(sum.cause.op.name())] += sum.cause.excess_ns() / kMilli;
@@ -93,23 +97,28 @@ std::map<std::string, Nanos> charged_ms(const std::vector<std::pair<const char*,
   return charged;
 }
 
-// An MPI call of the periodic work's gives the mixing another name.
-TEST(StepJudge, PeriodicWorkNextToTheLastOpIsACauseAndThatOpIsNone) {
-  using Charged = std::map<std::string, Nanos>;
-  EXPECT_EQ(charged_ms({{"mixing 2", 4}, {"radiation", 12}, {"dynamics", 16}}),
-            (Charged{{"radiation", 12}}));
-  EXPECT_EQ(charged_ms({{"mixing 2", 4}, {"radiation", 3}, {"dynamics", 16}}),
-            (Charged{{"radiation", 3}}));
-  EXPECT_EQ(charged_ms({{"output", 12}, {"mixing 2", 4}, {"dynamics", 16}}),
-            (Charged{{"output", 12}}));
-  EXPECT_EQ(charged_ms({{"mixing 2", 14}, {"radiation", 12}, {"dynamics", 16}}, 10),
-            (Charged{{"mixing 2", 10}, {"radiation", 12}}));
-  EXPECT_EQ(charged_ms({{"output", 14}, {"mixing 2", 4}, {"dynamics", 16}}, 2),
-            (Charged{{"output", 14}}));
-  // A second writer looks like that too.
-  EXPECT_EQ(charged_ms({{"output", 12}, {"mixing 2", 4}, {"dynamics", 16}}, 0, false), Charged());
-  // A call has only cut it in two, and something else is slow.
-  EXPECT_EQ(charged_ms({{"mixing 2", 2}, {"mixing 1", 2}, {"dynamics", 19}}), Charged());
+// An MPI call of the output's gives the mixing another name.
+TEST(StepJudge, OneRanksOutputJustBeforeTheSumIsACauseAndTheOpBeforeItIsNone) {
+  for (const Nanos ms : {3, 12}) {
+    EXPECT_EQ(charged_ms(path_of({{"output", ms}, {"mixing 2", 4}, {"dynamics", 16}}, ms)),
+              (ChargedMs{{"output", ms}}));
+  }
+  const Record late = path_of({{"output", 14}, {"mixing 2", 4}, {"dynamics", 16}}, 14);
+  EXPECT_EQ(charged_ms(with_delay(late, 0, 2)), (ChargedMs{{"output", 14}}));
+  // A call has only cut the mixing in two, and something else is slow.
+  EXPECT_EQ(charged_ms(path_of({{"mixing 2", 2}, {"mixing 1", 2}, {"dynamics", 19}}, 3)),
+            ChargedMs());
+}
+
+TEST(StepJudge, PeriodicWorkOfAllIsNotPutOnARankThatBeganItLate) {
+  const OpsMs calm{{"radiation", 12}, {"mixing 2", 4}, {"dynamics", 16}};
+  EXPECT_EQ(charged_ms(path_of(calm, 0)), ChargedMs());
+  EXPECT_EQ(charged_ms(path_of(calm, 10), 10), ChargedMs());
+  const ChargedMs only_the_delay{{"dynamics", 40}};
+  const OpsMs at_the_end{{"radiation", 12}, {"mixing 2", 4}, {"dynamics", 56}};
+  EXPECT_EQ(charged_ms(with_delay(path_of(at_the_end, 40), 2, 40)), only_the_delay);
+  const OpsMs before_the_end{{"mixing 2", 4}, {"radiation", 12}, {"dynamics", 56}};
+  EXPECT_EQ(charged_ms(with_delay(path_of(before_the_end, 0), 2, 40)), only_the_delay);
 }
 
 // Rankings take the pauses from the generations, so the iterations must not hold them too.
