@@ -78,7 +78,9 @@ TEST(Drift, OfASolverIsChargedWhicheverNumbersTheMarksSkip) {
     }
     SimulatedStore store;
     const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
-    EXPECT_NEAR(top({&steps, 1}, {.by = By::op}).items.at(0)["lost_ns"], 2e9, 0.2e9) << stride;
+    const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+    EXPECT_NEAR(worst["lost_ns"], 2e9, 0.2e9) << stride;
+    EXPECT_NEAR(worst["steps"], 200, 20) << stride;
   }
 }
 
