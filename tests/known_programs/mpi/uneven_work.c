@@ -44,6 +44,18 @@ static void blocks(int step) {
   nap(2000);
 }
 
+// Output of all ranks, which is slower from step 200 on.
+static void fields(int step) {
+  lastin_step(step);
+  for (int field = 0; step % 40 == 0 && field < 10; ++field) {
+    nap(CONTROL || step >= 200 ? 13000 : 8000);
+    halo();
+  }
+  nap(7000);
+  halo();
+  nap(5000);
+}
+
 // The step's sum lies in the midst of its work.
 static void diagnostics(int step) {
   if (CONTROL) lastin_step(step);
@@ -77,6 +89,7 @@ int main(int argc, char** argv) {
       if (strcmp(argv[1], "radiation") == 0) radiation(step);
       if (strcmp(argv[1], "writers") == 0) writers(step);
       if (strcmp(argv[1], "blocks") == 0) blocks(step);
+      if (strcmp(argv[1], "fields") == 0) fields(step);
       sum_over(MPI_COMM_WORLD);
     }
   }
