@@ -7,7 +7,7 @@ The standard does not allow that in a handler, but programs do it.
 
 **Cause.** The handler has interrupted the transport, which is guarded against re-entry, so that rank moves no more messages. Open MPI's own last meeting goes through PMIx. lastin's goes through MPI, and waited for as long as agents lived and no rank had left.
 
-**Fix.** A rank says in its timeline that it finalizes from inside another call. Its agent tells all others, and they let their ranks off the meeting as they do when one has left. The library's own last meeting then stands in, so a rank that is late is not cut off.
+**Fix.** A rank says in its timeline that it finalizes from a signal's handler inside another call. Its agent tells all others, and they let their ranks off the meeting as they do when one has left. The library's own last meeting then stands in, so a rank that is late is not cut off.
 
 **Thought through, and not built.**
 
@@ -15,6 +15,8 @@ The standard does not allow that in a handler, but programs do it.
 | --- | --- |
 | A time limit for such a rank | The others would still wait for it. |
 | It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. |
+
+**A bug in the fix.** At first any call that seemed to be under way counted. A model that tested it found that a caught error then cost a late rank 5 s, which `test_a_caught_error_calls_off_no_last_meeting` now holds. So the stack must show a signal too.
 
 **Cost.** Agents have one more kind of message, which those of 0.4.0 refuse. A rank that gets through the first meeting before it hears of this waits 5 s at the next.
 

@@ -43,6 +43,12 @@ def test_a_handler_that_finalizes_inside_a_call_ends_the_job(lastin, transport):
     assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
 
 
+def test_a_caught_error_calls_off_no_last_meeting(lastin):
+    """Only there do they learn that no rank had a generation."""
+    program = build_plain(lastin.folder / "program", "catches_an_error.c")
+    assert "no generation was recorded" in record(lastin, OPENMPI, 2, program, timeout=60).stderr
+
+
 def test_a_callback_that_is_slow_on_one_rank_loses_nothing(lastin, build):
     record(lastin, OPENMPI, 3, build(OPENMPI, "callbacks.c"), "slow")
     assert len(saved(lastin)) == 5

@@ -284,6 +284,23 @@ def test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted(lastin, m
     job.finish()
 
 
+def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
+        lastin, edges):  # noqa: F811
+    hosts = Cluster(lastin, 1)
+    [host] = hosts
+    hosts.start("--enable-recovery", edges(), "hang", ranks=[2], flags=["--run", "night"])
+    wait_for_saved(lastin, 20)
+    here = processes_on(host)
+    collectors = [one for one in here if one.info["name"] in ("lastin", "lastin-warden")]
+    assert len(collectors) == 6
+    with suspended(collectors):
+        kill_all(collectors)
+    kill_all(one for one in here if one.info["name"].startswith("edges")
+             and one.environ()["OMPI_COMM_WORLD_RANK"] == "0")
+    time.sleep(5)  # A collector's last status counts for 4 s.
+    assert "still recording" in host.refused("delete", "--run", "night")
+
+
 def test_a_job_with_no_launcher_is_not_deleted_while_it_has_no_agent(lastin, edges):  # noqa: F811
     store = Collectors(lastin).start().ready().flags
     job = lastin.spawn(*mpirun(

@@ -17,6 +17,7 @@
 #include "store/collector/archive.h"
 #include "store/collector/warden.h"
 #include "store/log/job_folder.h"
+#include "store/log/socket_channel.h"
 
 namespace lastin {
 namespace {
@@ -64,23 +65,26 @@ class LastFailure {
 
 // The holders of the lifeline, which JobCollectors::start() has made the owners of two pipes.
 struct Holders {
-  // Whichever is likely to last longer: a keeper is replaced if it is killed, and its rank is not.
+  // The status has room for one. A host's first collector shows the one that is likely to last
+  // longer: a keeper is replaced if it is killed, and its rank is not. Any others show the keeper.
+  explicit Holders(bool is_hosts_first)
+      : heir(is_hosts_first ? ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN)) : ProcessMark{}) {}
+
   [[nodiscard]] JobProcesses to_show() const {
     return {own, heir.pid != 0 && heir.fate() == Fate::alive ? heir : starter};
   }
 
   ProcessMark own = ProcessMark::of(getpid());
   ProcessMark starter = ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN));
-  ProcessMark heir = ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN));
+  ProcessMark heir;
 };
 
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended,
-                                LastFailure& failure) {
+                                LastFailure& failure, const Holders& holders) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   Fd lock;
-  const Holders holders;
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -157,12 +161,17 @@ void run_in_job(DaemonConfig config) {
   fork_under_warden();
 
   const JobFolder folder{config.dir};
+  const auto is_here = [&](const std::string& one) {
+    return host_of(one) == host_of(config.listen);
+  };
+  const auto first_here = std::ranges::find_if(config.collectors, is_here);
+  const Holders holders(first_here != config.collectors.end() && *first_here == config.listen);
   Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));
   const Waker ended;
   LastFailure failure;
   const std::jthread watcher([&](const std::stop_token& stop) {
     const std::stop_callback wake(stop, [&] { ended.wake(); });
-    show_status_until_released(daemon, folder, ended, failure);
+    show_status_until_released(daemon, folder, ended, failure, holders);
   });
   serve_through_failures(daemon, folder, failure);
 }
