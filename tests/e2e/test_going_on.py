@@ -88,6 +88,16 @@ def test_a_new_keeper_names_the_calls_of_a_program_that_was_rebuilt(lastin):
     assert saved(lastin)[1]["call"].startswith("main:")
 
 
+def test_two_builds_that_began_from_one_path_keep_their_own_names(lastin):
+    for file, name in ("model", "old_sum"), ("new", "new_sum"):
+        build_plain(lastin.folder / file, "named_sum.c", f"-DNAME={name}")
+    replace = "until [ -e started ]; do sleep 0.05; done; mv new model"
+    lastin.run("mpi", "--", *mpirun(OPENMPI, 2, "sh", "-c", (
+        f"if [ $OMPI_COMM_WORLD_RANK = 1 ]; then {replace}; fi; exec ./model")))
+    ops = str([row["op"] for row in lastin.json("profile", "world")])
+    assert "old_sum" in ops and "new_sum" in ops
+
+
 def test_a_new_keeper_waits_for_a_stopped_rank_and_leaves_no_false_note(lastin, edges):
     store = Collectors(lastin).start().ready().flags
     job = lastin.spawn(*mpirun(

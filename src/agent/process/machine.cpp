@@ -135,7 +135,13 @@ Nanos Machine::own_cpu_ns() {
 
 Symbols& Machine::symbols(const std::string& path) {
   if (const auto known = modules_.find(path); known != modules_.end()) return known->second;
-  if (const auto program = programs_.find(without_deleted_mark(path)); program != programs_.end()) {
+  // A path can have two builds, of which the older has the mark. With one, either side may lack it.
+  auto program = programs_.find(path);
+  if (program == programs_.end()) {
+    program = std::ranges::find(programs_, without_deleted_mark(path),
+                                [](const auto& one) { return without_deleted_mark(one.first); });
+  }
+  if (program != programs_.end()) {
     const std::string file = fmt::format("/proc/self/fd/{}", program->second.get());
     return modules_.try_emplace(path, path, file, [] { return false; }).first->second;
   }
@@ -158,8 +164,7 @@ void Machine::add_rank(NodeId rank, pid_t process) {
   processes_[rank] = process;
   const std::string link = fmt::format("/proc/{}/exe", process);
   std::error_code unreadable;
-  if (const std::string path =
-          without_deleted_mark(std::filesystem::read_symlink(link, unreadable));
+  if (const std::string path = std::filesystem::read_symlink(link, unreadable);
       !unreadable && !programs_.contains(path)) {
     programs_.emplace(path, Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC)));
   }
