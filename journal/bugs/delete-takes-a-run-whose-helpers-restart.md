@@ -9,15 +9,14 @@ Fixed by a model. Found by another, testing 359bbbf8.
 
 **Cause.** Both proofs of death were older than the helpers' restarts. The first was that each collector is gone with the process that started it, which is the first keeper. The second was that nothing of the run is connected, and only the agent ever was.
 
-**Fix.** A job's collector names its host's lowest rank, which holds its lifeline too, and the keeper only once that rank has ended. The status file is as it was. With no launcher, `lastin-note` stays connected as a launcher does. It resets those connections, so its own death proves nothing.
+**Fix.** A job's collector names both the keeper and its host's lowest rank, which holds its lifeline too. With no launcher, `lastin-note` stays connected as a launcher does. It resets those connections, so its own death proves nothing.
 
 **Thought through, and not built.** Naming only the rank. A job can go on, or hang, behind a dead one, and there the keeper is the better witness.
 
-**A bug in the fix.** A model that tested it killed the collectors and wardens, and only then had the lowest rank leave. No collector could name the keeper again, and `delete` took the job. Now only a host's first collector names the rank, and any others the keeper, so a job on one host has both witnesses.
-Naming both in each status would mend all cases, but needs a further part in that file, whose format was to stay.
+**A bug in the fix.** A model that tested it killed the collectors and wardens, and only then had the lowest rank leave. No collector could name the keeper again, and `delete` took the job. The first fix had named only one of the two at a time: see [its page](regress-delete-takes-a-job-behind-its-dead-first-rank.md).
 
 **Cost.** `lastin-note` wakes once a second, and has a connection to each collector.
 
-**Left.** On a host with one collector, a reader sees one witness. If all collectors and wardens are killed and that host's lowest rank then ends, `delete` there takes the job. Nothing starts a killed `lastin-note` again, so after that the second case is as it was. A reader in another PID namespace of the same machine takes the collectors' lost locks for the job's end, as before.
+**Left.** A keeper that the ranks have started is not named, so if the collectors, the first keeper and the lowest rank are all gone, the job counts as over. Nothing starts a killed `lastin-note` again, so after that the second case is as it was. A reader in another PID namespace of the same machine takes the collectors' lost locks for the job's end, as before.
 
 **Test.** `test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted`, `test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves` and `test_a_job_with_no_launcher_is_not_deleted_while_it_has_no_agent` in `tests/e2e/test_store_evidence.py`.

@@ -40,7 +40,7 @@ Leads:
 ## The fixes
 
 Two more models tested the fixes, for 31 and 35 minutes. They found six faults in them, and two older bugs. One of the six killed a job with no fault.
-Five were mended and one in part, and testers saw five of those mends hold. That is again about one regression in four fixes.
+All six were mended, and testers saw five of those mends hold. That is again about one regression in four fixes.
 
 MITgcm ran nine times, for 500 to 2,000 unmarked steps. Each count matched its own log, and all 136 stops of a rank had the right rank and size. For 66 the log fixed the step, which was right. Most others could be checked to one of two steps.
 

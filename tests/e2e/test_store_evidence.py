@@ -284,14 +284,16 @@ def test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted(lastin, m
     job.finish()
 
 
+@pytest.mark.parametrize("count", [1, 3])
 def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
-        lastin, edges):  # noqa: F811
-    hosts = Cluster(lastin, 1)
-    [host] = hosts
-    hosts.start("--enable-recovery", edges(), "hang", ranks=[2], flags=["--run", "night"])
+        lastin, edges, count):  # noqa: F811
+    hosts = Cluster(lastin, count)
+    host = hosts[0]
+    hosts.start("--enable-recovery", edges(), "hang", ranks=[2] * count, flags=["--run", "night"])
     wait_for_saved(lastin, 20)
     here = processes_on(host)
-    collectors = [one for one in here if one.info["name"] in ("lastin", "lastin-warden")]
+    collectors = [one for each in hosts for one in processes_on(each)
+                  if one.info["name"] in ("lastin", "lastin-warden")]
     assert len(collectors) == 6
     with suspended(collectors):
         kill_all(collectors)

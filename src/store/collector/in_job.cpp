@@ -17,7 +17,6 @@
 #include "store/collector/archive.h"
 #include "store/collector/warden.h"
 #include "store/log/job_folder.h"
-#include "store/log/socket_channel.h"
 
 namespace lastin {
 namespace {
@@ -63,25 +62,9 @@ class LastFailure {
   std::string what_;
 };
 
-// The holders of the lifeline, which JobCollectors::start() has made the owners of two pipes.
-struct Holders {
-  // The status has room for one. A host's first collector shows the one that is likely to last
-  // longer: a keeper is replaced if it is killed, and its rank is not. Any others show the keeper.
-  explicit Holders(bool is_hosts_first)
-      : heir(is_hosts_first ? ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN)) : ProcessMark{}) {}
-
-  [[nodiscard]] JobProcesses to_show() const {
-    return {own, heir.pid != 0 && heir.fate() == Fate::alive ? heir : starter};
-  }
-
-  ProcessMark own = ProcessMark::of(getpid());
-  ProcessMark starter = ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN));
-  ProcessMark heir;
-};
-
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended,
-                                LastFailure& failure, const Holders& holders) {
+                                LastFailure& failure, const JobProcesses& processes) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   Fd lock;
@@ -97,7 +80,7 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
             !inspection.heartbeats.empty();
     if (!inspection.health || watched[0].revents != 0) continue;
     if (!health) lock = folder.lock_status(daemon.slot());
-    folder.show_status(inspection, lock, holders.to_show());
+    folder.show_status(inspection, lock, processes);
     if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
   }
   leave_footprint(folder, daemon.slot(), health.value_or(Health{}));
@@ -161,17 +144,16 @@ void run_in_job(DaemonConfig config) {
   fork_under_warden();
 
   const JobFolder folder{config.dir};
-  const auto is_here = [&](const std::string& one) {
-    return host_of(one) == host_of(config.listen);
-  };
-  const auto first_here = std::ranges::find_if(config.collectors, is_here);
-  const Holders holders(first_here != config.collectors.end() && *first_here == config.listen);
+  // JobCollectors::start() has made the holders of the lifeline the owners of two pipes.
+  const JobProcesses processes{ProcessMark::of(getpid()),
+                               ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN)),
+                               ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN))};
   Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));
   const Waker ended;
   LastFailure failure;
   const std::jthread watcher([&](const std::stop_token& stop) {
     const std::stop_callback wake(stop, [&] { ended.wake(); });
-    show_status_until_released(daemon, folder, ended, failure, holders);
+    show_status_until_released(daemon, folder, ended, failure, processes);
   });
   serve_through_failures(daemon, folder, failure);
 }
