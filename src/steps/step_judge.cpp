@@ -433,7 +433,9 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       op.kind = kind;
       op.scope = scope;
       op.duration_ns = op.typical_ns + time_ns;
-      if (time_ns > 0) add_to_run(held.causes, op);
+      if (time_ns <= 0) return;
+      if (added_ns > 0) return add_to_run(held.causes, op);
+      add_cause(held.causes, {op});
     };
     add(CauseKind::op, CauseScope::node, parts.own_ns);
     add(CauseKind::op, CauseScope::all, parts.common_ns);
