@@ -50,3 +50,25 @@ Leads:
 - While `lastin-note` alone is stopped, `delete` refuses an ended run.
 - `recover` trusts the hosts that a collector gives before it has caught up.
 - `await_returning` would spin if `accept4` gave `EMFILE`. That was seen only with a prototype.
+
+## The last check
+
+A model that had written no fix checked recorded histories at 5b859131, for 12 minutes on a crowded machine. No saved record was lost or changed, none came out of order, and no job was harmed.
+It found [one bug](../bugs/new-agent-saves-a-slow-step-with-no-cause.md).
+
+| Load | Faults | Answers checked |
+| --- | --- | --- |
+| The runtime, 12 runs of 1,000 processes on four hosts | 57 pauses, 24 cuts, 6 kills and 82 faults of collectors | 374,000 |
+| Open MPI and MPICH, 9 jobs on eight hosts | About 390 | 410,000 |
+
+Five more MPI jobs passed their time limit, and have no verdict. These objections were not settled:
+- A healthy rank was named for another host's pause while its own agent was killed. That did not recur in 90 tries.
+- Three times a stop of the whole job was charged to one rank, each while an agent was cut off or kept running. `Peers::all_stopped` needs every peer to have been seen stopped.
+- After outages of agents, eleven delays in a row had no cause in one job.
+- In two of the runtime's six seeds, 151 causes named nodes with no injected fault. Compilers shared the cores, and no witness says whether those nodes stalled.
+
+## What the whole gate then found
+
+- One stored step of 0.3.0 had changed, since the fix for one rank's output also joined two parts of any late run. It now does so only for an op that the usual step lacks.
+- Under ThreadSanitizer, the closing summary was cut at its limit of a second: its ranking takes 1 s there, and 0.06 s in the release build. A sanitized build no longer counts that work against the limit.
+- The expected failure for `cause-and-link-differ-on-the-usual` passed in all three tries. The earlier reader gives the same answers on those stores, so the bug had only failed to show. A try now runs up to ten jobs, of which eight showed it on crowded cores.
