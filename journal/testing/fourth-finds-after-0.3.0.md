@@ -72,3 +72,4 @@ Five more MPI jobs passed their time limit, and have no verdict. These objection
 - One stored step of 0.3.0 had changed, since the fix for one rank's output also joined two parts of any late run. It now does so only for an op that the usual step lacks.
 - Under ThreadSanitizer, the closing summary was cut at its limit of a second: its ranking takes 1 s there, and 0.06 s in the release build. A sanitized build no longer counts that work against the limit.
 - The expected failure for `cause-and-link-differ-on-the-usual` passed in all three tries. The earlier reader gives the same answers on those stores, so the bug had only failed to show. A try now runs up to ten jobs, of which eight showed it on crowded cores.
+- A timed test had too many void trials, in the 24 s in which I ran spinning processes and the linter on four cores beside it. Nothing was changed for that.
