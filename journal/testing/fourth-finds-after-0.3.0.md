@@ -73,3 +73,4 @@ Five more MPI jobs passed their time limit, and have no verdict. These objection
 - Under ThreadSanitizer, the closing summary was cut at its limit of a second: its ranking takes 1 s there, and 0.06 s in the release build. A sanitized build no longer counts that work against the limit.
 - The expected failure for `cause-and-link-differ-on-the-usual` passed in all three tries. The earlier reader gives the same answers on those stores, so the bug had only failed to show. A try now runs up to ten jobs, of which eight showed it on crowded cores.
 - A timed test had too many void trials, in the 24 s in which I ran spinning processes and the linter on four cores beside it. Nothing was changed for that.
+- In the next whole run, the new test of [slow-start-says-recording-stopped](../bugs/slow-start-says-recording-stopped.md) failed by its own race. It and its fix were undone.

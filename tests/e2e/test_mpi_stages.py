@@ -88,21 +88,6 @@ def test_a_sanitized_rank_keeps_its_status_when_a_helpers_start_is_given_up(last
     assert (job.returncode, out) == (3, "sum 1\n") and (lastin.folder / "struck").exists(), errors
 
 
-def test_a_keeper_that_outlasts_mpi_init_is_not_called_dead(lastin, build):  # noqa: F811
-    """It is stopped once it has given its ranks the verdict."""
-    (lastin.folder / "hold-finalize").touch()
-    job = start(lastin, build(OPENMPI, "stages.c"), FAULTS, "stop", "lastin-keeper", "sendto", 6)
-    wait_until((lastin.folder / "at-finalize").exists, LIMIT_S)
-    for process in processes_in(lastin.folder):
-        if process.name() == "lastin-keeper":
-            process.resume()
-    (lastin.folder / "hold-finalize").unlink()
-    out, errors = job.communicate(timeout=LIMIT_S)
-    assert (job.returncode, out) == (3, "sum 3\n") and (lastin.folder / "struck").exists(), errors
-    assert [run["saved"] for run in lastin.json("runs", "--store", "store")] == [5], errors
-    assert "recording has stopped" not in errors
-
-
 def test_a_helper_that_is_stopped_between_the_programs_calls(lastin, build):  # noqa: F811
     program = build(OPENMPI, "stages.c")
 

@@ -194,11 +194,11 @@ timeline::Received receive_byte(char& byte, int flags) {
   return timeline::receive_with_files(agent, &byte, 1, flags | MSG_DONTWAIT);
 }
 
-// Whether there were any. A handover that came after MPI_Init had gone on lies before them.
+// Whether there were any.
 bool take_serving_bytes() {
   bool any = false;
-  for (char next = 0; recv(agent, &next, 1, MSG_DONTWAIT | MSG_PEEK) > 0 &&
-                      (next == timeline::kServing || next == timeline::kHandover);) {
+  for (char next = 0;
+       recv(agent, &next, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && next == timeline::kServing;) {
     any = recv(agent, &next, 1, MSG_DONTWAIT) > 0;
   }
   return any;
