@@ -10,7 +10,7 @@ from examples.corrin import corrin
 
 MODULES = ["causes", "indirect", "accuracy", "overhead", "barrier", "costs", "reading", "viewer",
            "slow_clients", "collectors", "mpi.causes", "mpi.waits", "mpi.stalls", "mpi.stops",
-           "mpi.gains", "mpi.hangs", "mpi.overhead", "mpi.slowdown"]
+           "mpi.gains", "mpi.hangs", "mpi.overhead", "mpi.slowdown", "phases"]
 
 
 def module(name: str, *flags: object) -> list[object]:

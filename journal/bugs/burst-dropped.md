@@ -22,7 +22,7 @@ On a loaded machine, `tests/sample_node/burst.cpp` lost 65% before, and nothing 
 ## Test
 
 `GenerationsThatAllTriggerAtOnceAreAllSaved` in `tests/sim/flow_test.cpp`, and `SendTheSameOutliersOnlyOnce` in `tests/inband/walker_test.cpp`.
-The delivery of deferred messages has only the burst in `tests/e2e/known/test_runtime.py`.
+The delivery of deferred messages has only the burst in `tests/e2e/test_full_size.py`.
 
 ## Cost
 

@@ -6,7 +6,7 @@ Fixed. Found by a model testing the fixes after 535f446.
 
 **Cause.** The launcher leaves its note although the job still holds its folder (`close_runs` in `src/job/launch/job.cpp`). `require_end` in `src/store/reader/proof_of_end.cpp` takes any launcher's note for proof, and does not listen for writers.
 
-**Fix.** A launcher's note is no proof: unless all logs are closed, `delete` listens for writers, or looks for a job's collectors. A launcher whose command ended well leaves no note while an agent is still there. [On the runtime](background-run-reads-incomplete.md) it cannot tell.
+**Fix.** A launcher's note is no proof: unless all logs are closed, `delete` listens for writers, or looks for a job's collectors. A launcher whose command ended well leaves no note while an agent is still there. [The runtime](background-run-reads-incomplete.md) followed later.
 
 **Cost.** Deleting a run that was killed takes up to 5 s.
 

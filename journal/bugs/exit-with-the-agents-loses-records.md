@@ -19,6 +19,9 @@ Open. Found by the model that fixed [exit-loses-log-and-status](exit-loses-log-a
 **Why both cannot hold.** If every process is killed as the rank ends, only files are left. The rank's last generation is in none unless it was written after the rank entered it and before it ended.
 That is a wait at the end, or else a write to a shared file system in every collective, since the rank does not know which is its last.
 
+**An attempt that failed: `exit()` waits everywhere.** A model built it. The job's status was then 9, another rank's, in place of 3, which fails `test_an_exit_is_not_held_up_and_loses_no_generation`.
+Agents that were held until the rank had gone still lost the last generation, since no wait of a fixed length outlasts them. The change was undone.
+
 **Made shorter.** Writers now [send at every beat](../ends-under-slurm.md) once a rank has ended early, also while other ranks live.
 
 **Tests.** `test_agents_that_are_killed_as_the_last_rank_exits_lose_no_generation` and `test_an_exit_in_a_slurm_step_is_not_held_up` in `tests/e2e/known/test_probe.py`.

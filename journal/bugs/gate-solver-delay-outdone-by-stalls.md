@@ -16,8 +16,8 @@ The solver reads its CPU clock around steps with a delay. Another rank's stalls 
 delay, and its own clock shows nine tenths of them. The failed history is gone, so it is not shown that its record was right.
 
 A model that checked this found an older hole: `sabotage/delay-is-a-neighbours-stall.patch` gave all 23 delays to a healthy rank, and the check held, since one large enough cause on any rank
-excused a step. Now fewer than half of a history's delays may go to a rank whose own clocks show no such loss. The patch gives 22 of 22, and six clean histories 0 of 55. A single such step is still excused,
-since a stall can count as CPU time.
+excused a step. Now fewer than half of a history's delays may go to a rank whose own clocks show no such loss. The patch gives 22 of 22, and six clean histories 0 of 55. A single such step was still excused,
+since a stall can count as CPU time. [Now none is](../testing/restored-checks.md).
 
 ## Test
 

@@ -7,6 +7,6 @@ Fixed. Found by a model testing the fixes after 535f446. It is what [read-outage
 
 **Cause.** `find_bad_sectors` in `src/store/collector/repair.cpp` looks at one disk, twice within milliseconds. The three files have one layout, so each collector commits a repair without the same rows.
 
-**Fix.** A folder's collector passes over unread rows only while one of the other two files reads whole. Standing collectors do not ask, since each is to have a disk of its own.
+**Fix.** A folder's collector passes over unread rows only while one of the other two files reads whole, and [holds its logs](empty-neighbour-lets-outage-take-rows.md). Standing collectors do not ask, since each is to have a disk of its own.
 
 **Tests.** `RepairTest.ABadSectorIsMendedButNoOutageIsTakenForOne`, and `test_saved_runs_outlast_read_errors_on_the_same_few_pages_of_all_disks` in `tests/e2e/test_store_folder.py`.

@@ -6,8 +6,6 @@ Fixed. Found by a model testing the fixes after 535f446. No release had it.
 
 **Cause.** By a reading, the fix of [coupled-delay-blames-the-waiter](coupled-delay-blames-the-waiter.md) let the second walk go back to the last slow generation, though the ocean had waited at every coupling since. That walk found the old delay and replaced the first, and the healthy ops on its path shared the excess.
 
-**Fix.** That fix is undone.
+**Fix.** That fix is undone. Its bug has since been fixed in another way.
 
-**Cost.** Its bug is open again.
-
-**Test.** None in the repository. The finder's model was run again on four ranks.
+**Test.** `ADelayThatACouplingHasHadInFullIsNoCauseOfALaterWait` in `tests/agent/walk_test.cpp`, which fails if that fix is put back.

@@ -10,4 +10,4 @@ Fixed. Found by a model testing the fixes after 535f446. No release had it.
 
 **Cost.** Its bug is open again.
 
-**Test.** None in the repository. The finder's model was run again on four ranks.
+**Test.** `ADelayAfterALaterSumMovesNoBorder` in `tests/agent/step_causes_test.cpp`, which fails if that fix is put back.

@@ -11,6 +11,16 @@ Open. Found by a model testing or reading 535f446, or a commit before it, and re
 
 **Left.** Helpers that are frozen, held by a debugger or too slow even to skim. A barrier whose communicator is made again and again cannot then be numbered, since nothing keeps how many generations the lost ones had, and no rank may wait.
 The communicators that live on could be recorded again after a new epoch. That was not built: each host has lost other makings, and a root would wait for, and accuse, the ranks of a host that does not know its communicator.
-Ranks could now kill held helpers and [start new ones](../ranks-restart-helpers.md). That was not built either, since it does nothing for an agent that is too slow.
+
+**An attempt that was not kept: the rank kills held helpers.** A model built it. At the point at which a rank continues them, it killed the keeper and the agent if both were still held, so that the standby took over. Each row is one job with 1,500,000 communicators.
+
+| A debugger holds | The later steps | The debugger |
+| --- | --- | --- |
+| The keeper and the agent | Saved | Lost both processes |
+| Those and the standby | Not saved | Lost those two |
+
+So it works only by killing what somebody is debugging, and only if a third helper runs. The test below cannot pass with it, since it lets go of the helpers afterwards.
+By the code, it does nothing for an agent that is too slow, and a rank cannot see the successors of the first two. It was undone.
+A keeper's own pause had the same effect, and [is mended](restart-pause-ends-the-recording.md).
 
 **Test.** `test_recording_goes_on_after_a_debugger_held_the_helpers_through_many_communicators` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.

@@ -17,7 +17,7 @@ and a test that is expected to fail. The rest are here. "Not run" means that the
 | `--step-at` on a halo stops above 30,000 calls a second. | A limit | It gives status 3. `step-at-halo-gives-up-the-wait` has a test of giving up too soon. |
 | A first step's output, or a delay spread over many runs, is mostly unexplained. | A missing ability | It is reported as `unexplained_ns`, and nobody is blamed. Not run. |
 | A lone server's first two runs are charged. | Not reproduced | A server that needed 300 ms for each of six batches was charged only the four waits that it did cause, of 190 ms each. |
-| One delay in 100 behind MPICH's full send queue reads `unknown`. | Not reproduced | A receiver was 35 ms late behind 1,500 messages. All 42 delays named it, half of them with a hog on its core. That is too few for such a rate. |
+| One delay in 100 behind MPICH's full send queue reads `unknown`. | Not reproduced | A receiver was 35 ms late behind 1,500 messages. All 42 delays named it, half of them with a hog on its core. That is too few for such a rate. It has since shown: `lost-cores-hide-a-full-queues-delay`. |
 | Backing off between polls counts as work, and shorter work between polls reads `unknown`. | A limit | Both write the same entries, and a region settles it. `tests/agent/poll_run_test.cpp` holds the rule. |
 | An OpenMP worker's delay of 3 ms goes to its master. | A limit | It is too short for a sample, and goes to the enclosing op of the right rank. Not run. |
 | A slow rank in a solver is charged too little, above all between hosts. | Has a test | A rank that cost 190 ms was charged 18 on one host, and 0.8 as two. `slow-rank-in-solver-reads-as-waiting` holds that kind, but only on one host. |

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "record/reason.h"
+#include "timeline/handshake.h"
 
 namespace lastin::agent {
 namespace {
@@ -174,8 +175,10 @@ void Agent::take_turn(LocalTime unseen_since) {
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
   for (Rank& rank : ranks_.all()) {
+    const std::uint32_t finalizing = rank.reader().segment().finalizing;
+    if (finalizing == timeline::kFinalizingInCall && has_read_) call_off_meeting(config().self);
     // So may one whose agent is out of reach, and MPI_Finalize must not wait for it for good.
-    if (ended_early() || (timed_out() && rank.reader().segment().finalizing != 0))
+    if (ended_early() || meeting_is_off_ || (timed_out() && finalizing != 0))
       rank.reader().tell_that_a_rank_left();
   }
   stall_.on_ends({dead_ranks(), ended_early(), ended_});
@@ -338,6 +341,7 @@ void Agent::restore_early_ends() {
   ByteReader in(bytes);
   dated_ = NodeSet::decode(in);
   if (in.u8() != 0) first_gone_ = in.node();
+  witnesses_ = NodeSet::decode(in);
   early_ends_.merge(in);
 }
 
@@ -346,6 +350,7 @@ void Agent::save_early_ends() const {
   dated_.encode(known);
   known.u8(first_gone_ ? 1 : 0);
   if (first_gone_) known.id(*first_gone_);
+  witnesses_.encode(known);
   early_ends_.encode(known);
   inheritance_.ends->rewrite(known.view());
 }
@@ -360,7 +365,7 @@ void Agent::on_early_ends(NodeId from, ByteReader& in) {
 // The ends go to all agents, and word of who has heard of them up to the first.
 void Agent::spread_early_ends(NodeId from, bool has_news) {
   witnesses_.add(config().self);
-  if (has_news) save_early_ends();
+  save_early_ends();
   ByteWriter& out = compose(mesh(), Topic::ending);
   witnesses_.encode(out);
   early_ends_.encode(out);
@@ -386,6 +391,11 @@ void Agent::wait_for_work(NodeId from) {
   tell_neighbours(compose(mesh(), Topic::callbacks), from);
 }
 
+void Agent::call_off_meeting(NodeId from) {
+  if (!std::exchange(meeting_is_off_, true))
+    tell_neighbours(compose(mesh(), Topic::no_meeting), from);
+}
+
 bool Agent::ranks_work(LocalTime now) const {
   return !ended_ || (heard_of_work_ && now - *heard_of_work_ < kSecond);
 }
@@ -403,7 +413,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   if (type == MessageType::waiting) return communicators_.on_missing(envelope.from, in);
   if (type != MessageType::adapter) throw Malformed("a message is not for an agent");
   const std::string_view whole = ByteReader(in).rest();
-  const Topic topic = in.id(Topic::outline);
+  const Topic topic = in.id(Topic::no_meeting);
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
     // Ops are named by it, so what was skimmed before the first fix may have to be forgotten.
@@ -456,6 +466,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return hasten_walks(envelope.from);
     case Topic::callbacks:
       return wait_for_work(envelope.from);
+    case Topic::no_meeting:
+      return call_off_meeting(envelope.from);
     case Topic::answer:
       return surveys_.on_answer(in);
     default:

@@ -100,6 +100,7 @@ class Agent final : public Core, Walker::Listener {
   void on_early_ends(NodeId from, ByteReader& in);
   void spread_early_ends(NodeId from, bool has_news);
   void wait_for_work(NodeId from);
+  void call_off_meeting(NodeId from);
   [[nodiscard]] bool ranks_work(LocalTime now) const;
   void hasten_walks(NodeId from);
   [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
@@ -155,6 +156,7 @@ class Agent final : public Core, Walker::Listener {
   EarlyEnds early_ends_;
   NodeSet witnesses_;   // Agents that are known to have outlived an early end.
   bool ended_ = false;  // All ranks here have.
+  bool meeting_is_off_ = false;
   bool read_all_ = false;
   bool told_of_spawn_ = false;
 };

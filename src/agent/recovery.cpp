@@ -69,6 +69,15 @@ LocalTime RestartPolicy::on_lack_of_memory(LocalTime now) {
   return now + memory_pause_ns_;
 }
 
+void RestartPolicy::on_pause_ended(LocalTime now) {
+  if (forgiven_at_)
+    forgiven_at_ = std::min(*forgiven_at_, now + kMostDeathsAtOnce * kForgivenAfterNs);
+  if (!short_of_memory_until_) return;
+  const Nanos left_ns = std::max<Nanos>(*short_of_memory_until_ - now - kMemoryProvenAfterNs, 0);
+  memory_pause_ns_ -= left_ns;
+  short_of_memory_until_ = *short_of_memory_until_ - left_ns;
+}
+
 void RestartPolicy::save(RedoLog& log) const {
   ByteWriter out;
   out.fixed(next_.epoch.incarnation());

@@ -80,6 +80,8 @@ class RestartPolicy {
   // The same, if the kernel killed it for lack of memory. Each start presses on the ranks' memory
   // too, so while that recurs each successor waits twice as long, and skips what is unread.
   LocalTime on_lack_of_memory(LocalTime now);
+  // Ranks may need the successor sooner. What is left of its wait must not add to later ones.
+  void on_pause_ended(LocalTime now);
   // For the next agent, without the logs.
   [[nodiscard]] const Inheritance& next() const { return next_; }
   // For whoever takes a keeper's place, since no two of a host's agents may have one epoch.

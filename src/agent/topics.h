@@ -27,7 +27,8 @@ enum class Topic : std::uint8_t {
   stall,        // Where ranks are that make no call, up the tree of all agents.
   haste,        // A rank writes too fast for walks to wait, to all.
   callbacks,    // Ranks are still at work, though others may have ended, to all.
-  outline       // A host's JobOutline, to the first agent.
+  outline,      // A host's JobOutline, to the first agent.
+  no_meeting    // A rank may be unable to meet the others in MPI_Finalize, to all.
 };
 
 inline ByteWriter& compose(Post& post, Topic topic) {

@@ -5,8 +5,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
+#include <ctime>
 #include <thread>
 
 #include "query/run_summary.h"
@@ -18,6 +20,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLongestSummary = 1s;
+// A sanitizer makes the work up to twenty times as long, and the waits no longer.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr std::chrono::nanoseconds kMostUncountedWork = 20 * kLongestSummary;
+#else
+constexpr std::chrono::nanoseconds kMostUncountedWork{0};
+#endif
+
+std::chrono::nanoseconds uncounted_work(pid_t process) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) == 0) clock_gettime(clock, &used);
+  return std::min(std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec),
+                  kMostUncountedWork);
+}
 
 std::string flags_to_read(const StoreAddress& store, const std::string& selector) {
   std::string flags = "--run " + query::shell_word(selector);
@@ -50,7 +66,8 @@ void print_closing_lines(const StoreAddress& store, const RunInfo& run) {
   const pid_t child = fork();
   if (child == 0) summarise(store, run);
   while (child > 0 && waitpid(child, nullptr, WNOHANG) == 0) {
-    if (std::chrono::steady_clock::now() > deadline) return void(kill(child, SIGKILL));
+    if (std::chrono::steady_clock::now() > deadline + uncounted_work(child))
+      return void(kill(child, SIGKILL));
     std::this_thread::sleep_for(2ms);
   }
 }

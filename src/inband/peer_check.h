@@ -30,8 +30,8 @@ class PeerCheck {
   void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns,
                        Nanos waited_end_ns, Nanos since_ns);
   void judge_links(Record& record) const;
-  // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
-  // will do.
+  // Once the causes are chosen. If asking has put the records `behind`, the answers about a recent,
+  // like run will do.
   void ask_about_causes(const Record& record, bool behind);
   // Splits each op's cause between all nodes and its own, and takes a wait that all had off its
   // node. `pauses` has one for each cause.

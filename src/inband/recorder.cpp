@@ -360,7 +360,8 @@ bool Recorder::conclude(Draft& draft) {
     return true;
   }
   draft.has_causes = true;
-  if (record.cause) peers_.ask_about_causes(record, behind(draft));
+  // A record that a pause or a death has held up has time to ask.
+  if (record.cause) peers_.ask_about_causes(record, asked_behind_ns_ > kBehindNs || crowded());
   senders_.ask(record, draft.way_up, draft.triggered, behind(draft), folded_ages_ns(draft));
   await_peers(draft);
   return hand_over(record);
@@ -370,6 +371,7 @@ bool Recorder::hand_over(Record& record) {
   // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
+  senders_.do_without_witnesses(record);
   const CommonExcess common = peers_.divide_causes(record, senders_.paused_times());
   absorbed_delays_.remove_from(record, common);
   repeated_pauses_.remove_from(record, common);
@@ -398,12 +400,14 @@ void Recorder::drop(const std::string& reason) {
 
 void Recorder::retire_front() {
   const Nanos earned_ns = drafts_.front().record.duration_ns / 2;
+  const bool was_behind = behind(drafts_.front());
   drafts_.pop_front();
   if (returned_ > 0) --returned_;
   const LocalTime now = shared_.post.now();
   const Nanos waited_ns =
       std::min(now - std::exchange(asked_, std::nullopt).value_or(now), kPeerTimeoutNs);
   overdrawn_ns_ = crowded() ? std::max<Nanos>(overdrawn_ns_ + waited_ns - earned_ns, 0) : 0;
+  asked_behind_ns_ = was_behind ? asked_behind_ns_ + std::min(waited_ns, kBehindNs / 4) : 0;
   held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
   for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
        owed_ < next;) {

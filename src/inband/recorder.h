@@ -149,6 +149,8 @@ class Recorder {
   std::optional<LocalTime> asked_;
   // What records have waited for answers while it was crowded, beyond half of their own length.
   Nanos overdrawn_ns_ = 0;
+  // How long records have waited for answers since they fell behind. One pause counts for little.
+  Nanos asked_behind_ns_ = 0;
   std::array<ChainTail, kMaxChains> tails_;
   std::array<Nanos, 63> durations_ns_{};
   std::uint64_t durations_ = 0;

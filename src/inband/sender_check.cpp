@@ -170,7 +170,7 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
     if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
     const std::size_t count = std::min(nodes.size(), kWitnesses);
-    witnesses_[index].awaited = count + (may_be_alone ? 1 : 0);
+    witnesses_[index].asked = witnesses_[index].awaited = count + (may_be_alone ? 1 : 0);
     for (std::size_t i = 1; i <= count; ++i) {
       ask_node(nodes[i * nodes.size() / count - 1], Role::witness, time, record, index);
     }
@@ -227,6 +227,20 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
     cause.scope = CauseScope::node;
   } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
     put_down_to(CauseKind::unknown, cause.peer, cause, record);
+  }
+}
+
+void SenderCheck::do_without_witnesses(Record& record) {
+  for (std::size_t index = 0; index < witnesses_.size(); ++index) {
+    Witnesses& told = witnesses_[index];
+    const std::size_t silent = std::exchange(told.awaited, 0);
+    if (silent == 0) continue;
+    Cause& cause = cause_at(record, index);
+    if (4 * silent <= told.asked) {
+      conclude(told, cause, record);
+    } else if (stood_still(told.stopped_ns, cause)) {
+      put_down_to(CauseKind::unknown, cause.peer, cause, record);
+    }
   }
 }
 

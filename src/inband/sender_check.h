@@ -47,6 +47,9 @@ class SenderCheck {
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0 || awaits_brief_answers(); }
   // About brief delays, of which a lossy network has too many to wait for each.
   [[nodiscard]] bool awaits_brief_answers() const { return brief_unanswered_ > 0; }
+  // For those that will never answer. If the others stood still, but are too few to stand for the
+  // whole run, the cause is `unknown`.
+  void do_without_witnesses(Record& record);
   // One for each cause.
   [[nodiscard]] std::vector<PausedTime> paused_times() const;
   // Those stay their links'.
@@ -59,6 +62,7 @@ class SenderCheck {
 
   // Those that have yet to answer, and the least that the others stood still for.
   struct Witnesses {
+    std::size_t asked = 0;
     std::size_t awaited = 0;
     Nanos stopped_ns = 0;
     Nanos job_paused_ns = 0;

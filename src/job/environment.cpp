@@ -1,9 +1,7 @@
 #include "job/environment.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sys/file.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -231,21 +229,6 @@ bool launcher_was_killed() {
   const std::filesystem::path dir = variable(kJobDirVariable);
   // Twice, since only a second look gets past what NFS remembers.
   return !dir.empty() && await_file(dir / kLaunchersDeathFile, std::chrono::milliseconds(1));
-}
-
-Fd hold_job_open() {
-  Fd dir(open(variable(kJobDirVariable).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  flock(dir.get(), LOCK_SH | LOCK_NB);
-  return dir;
-}
-
-bool await_job_holders(const std::filesystem::path& job_dir) {
-  const Fd dir(open(job_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  for (int waited_ms = 0; waited_ms < 10'000; waited_ms += 5) {
-    if (flock(dir.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
-    usleep(5'000);
-  }
-  return false;
 }
 
 std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir) {

@@ -77,10 +77,6 @@ Fd bind_job_socket(int type, const RunSettings& settings, bool one_machine);
 void publish_run(const RunInfo& run, const std::vector<std::string>& own_collectors = {}) noexcept;
 // Tells such a launcher which ranks ended first. Each call replaces the last.
 void publish_first_ends(RunId run, const std::string& sentence) noexcept;
-// While the result is open, such a launcher waits a few seconds before it stops its collectors.
-Fd hold_job_open();
-// False if one is still there after 10 s.
-bool await_job_holders(const std::filesystem::path& job_dir);
 struct PublishedRun {
   RunInfo info;
   bool has_own_folder = false;

@@ -99,7 +99,7 @@ std::vector<std::string> JobCollectors::choose(const RunInfo& run,
 }
 
 void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, const std::string& key,
-                          RunSettings& settings) try {
+                          RunSettings& settings, pid_t heir) try {
   const std::vector<Fd> listeners = std::exchange(listeners_, {});
   if (listeners.empty()) return;
   settings.collectors = chosen;
@@ -119,6 +119,7 @@ void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, con
       checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
       messages_ = Fd(ends[0]);
       messages = Fd(ends[1]);
+      fcntl(messages.get(), F_SETOWN, heir);  // A pipe has only one owner.
     }
     spawn_collector(
         {settings.program, "collector", "--in-job", "--data", JobFolder::of(store_, run).dir,

@@ -27,9 +27,10 @@ class JobCollectors {
   // throws BadInput.
   std::vector<std::string> choose(const RunInfo& run, const std::vector<std::string>& offers);
   // On every party, with what choose() gave. It starts this party's collectors, and puts all three
-  // into the settings, or else turns profiling off.
+  // into the settings, or else turns profiling off. `heir` is a process that will hold the lifeline
+  // too, and may outlive this one.
   void start(const std::vector<std::string>& chosen, RunId run, const std::string& key,
-             RunSettings& settings);
+             RunSettings& settings, pid_t heir = 0);
 
   // Copies what they say to standard error, on a thread, so call it after this process's forks.
   // They do not hold that file themselves, since a job does not end until all have closed it.

@@ -11,6 +11,7 @@
 #include "job/bootstrap_descriptors.h"
 #include "job/environment.h"
 #include "job/job_collectors.h"
+#include "job/job_holds.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
@@ -119,8 +120,10 @@ Membership join_job(const Rank& rank) {
   collectors.start(table.collectors, table.run.id, key, settings);
   collectors.pass_on_messages();
   collectors.take_lifeline().release();  // It closes when this process ends.
-  return {NodeId{rank.index}, std::move(table.run), std::move(table.addresses),
-          socket.release(),   std::move(key),       std::move(settings)};
+  Membership own{NodeId{rank.index}, std::move(table.run), std::move(table.addresses),
+                 socket.release(),   std::move(key),       std::move(settings)};
+  if (own.settings.profile) own.hold = std::make_shared<Fd>(hold_run(own.run.id));
+  return own;
 }
 
 }  // namespace

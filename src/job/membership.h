@@ -4,10 +4,12 @@
 #include <netinet/in.h>
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "net/site_network.h"
+#include "os/fd.h"
 #include "record/sink.h"
 
 namespace lastin {
@@ -43,7 +45,8 @@ struct Membership {
   int socket = -1;                     // UDP, bound to addresses[self]. The taker closes it.
   std::string key;                     // The secret itself.
   RunSettings settings;
-  int failure_file = -1;  // The launcher's, if there is one (job/failure_file.h).
+  int failure_file = -1;             // The launcher's, if there is one (job/failure_file.h).
+  std::shared_ptr<const Fd> hold{};  // For a launcher around the job (job/job_holds.h).
 };
 
 // Finds this process's place from what `lastin run`, srun or mpirun left in the environment.

@@ -18,11 +18,16 @@ constexpr double kLeastLongerRuns = 1.1;
 constexpr double kLeastOftener = 1.2;
 constexpr double kLeastPathShare = 0.002;
 
-// Zero if any was dropped.
+Cell steps_in(const Source& source, Span span) {
+  return sum_span(source, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
+}
+
+// Zero if any was lost between saved ones. A number that the program skipped takes no time.
 double mean_step_ns(const Source& source, Span span) {
-  const Cell steps =
-      sum_span(source, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
-  if (steps.saved == 0 || steps.dropped > 0) return 0;
+  const Cell steps = steps_in(source, span);
+  if (steps.saved == 0 ||
+      (steps.dropped > 0 && steps.total_ns < period_of(source, span).length_ns()))
+    return 0;
   return static_cast<double>(steps.total_ns) / static_cast<double>(steps.saved);
 }
 
@@ -30,7 +35,7 @@ double mean_step_generations(const Source& source, Span span) {
   std::uint64_t generations = 0;
   for (const auto& [barrier, range] : stretches_of(source, {span.from, span.last()}))
     generations += resolve(barrier, range).settled.size();
-  return static_cast<double>(generations) / static_cast<double>(span.size());
+  return static_cast<double>(generations) / static_cast<double>(steps_in(source, span).saved);
 }
 
 // In time or in collectives, since the early steps may have been slow for reasons of their own.
@@ -65,34 +70,40 @@ PathShares usual_shares(const Source& source, const RunTotals& totals, Span span
 MoreRuns::MoreRuns(const BarrierSums& steps) {
   const Source& source = *steps.source;
   const Span whole = resolve(source, {}).settled;
-  if (whole.size() < 2 * kFewestEarlySteps) return;
+  const std::uint64_t saved = steps_in(source, whole).saved;
+  if (saved < 2 * kFewestEarlySteps) return;
+  const std::uint64_t stride = (whole.size() + saved / 2) / saved;
   // The first step lacks the op that leads from one to the next.
-  const Span early{whole.from + 1,
-                   whole.from + 1 + std::max(kFewestEarlySteps, whole.size() / kEarlyOneIn)};
+  const Span early{
+      whole.from + 1,
+      whole.from + 1 + std::max(stride * kFewestEarlySteps, whole.size() / kEarlyOneIn)};
   const std::vector<Span> spells =
       longer_spells(source, steps.span.within({early.end, whole.end}), early);
   if (spells.empty()) return;
 
   const RunTotals totals(source);
   const PathShares at_first = usual_shares(source, totals, early);
+  const auto early_steps = static_cast<double>(steps_in(source, early).saved);
   for (const Span spell : spells) {
-    const double scale = static_cast<double>(spell.size()) / static_cast<double>(early.size());
-    add(at_first, scale, usual_shares(source, totals, spell), spell);
+    const double scale = static_cast<double>(steps_in(source, spell).saved) / early_steps;
+    add(at_first, scale, usual_shares(source, totals, spell), spell, stride);
   }
 }
 
-void MoreRuns::add(const PathShares& at_first, double scale, PathShares now, Span spell) {
+void MoreRuns::add(const PathShares& at_first, double scale, PathShares now, Span spell,
+                   std::uint64_t stride) {
   std::vector<StandingExcess> found;
   double found_ns = 0;
   double net_ns = 0;  // If the path has only moved to other ranks, their ops make up for others.
   double calls_ns = 0;
+  const double steps = static_cast<double>(spell.size()) / static_cast<double>(stride);
   const double least_ns = kLeastPathShare * scale * at_first.path_ns();
   for (const PathShare& before : at_first.all()) {
     const PathShare share = now.at(before.kind, before.node, before.op);
     const double usual_runs = scale * before.runs;
     if (before.kind == PathKind::message || before.kind == PathKind::barrier)
       calls_ns += share.path_ns - scale * before.path_ns;
-    if (before.kind != PathKind::op || 2 * usual_runs < static_cast<double>(spell.size())) continue;
+    if (before.kind != PathKind::op || 2 * usual_runs < steps) continue;
     double run_ns = before.path_ns / before.runs;
     if (share.runs > 0) run_ns = std::min(run_ns, share.path_ns / share.runs);
     const double runs = share.runs - usual_runs;

@@ -304,7 +304,8 @@ class OpJudge {
         if (short_ns > 0) shorts_ns.emplace_back(node, short_ns);
       }
       sum.early_ns = early->lower_median_ns;
-      sum.late_ns = now.lower_median_ns;
+      // The op may have recovered in what a slice has beyond the range.
+      sum.late_ns = std::max(now.lower_median_ns, shares_[slice] < 1 ? sum.late_ns : 0);
       if (now.nodes > 1) sum.scope = CauseScope::all;
       const double drift_ns =
           std::min(runs * more_ns, path_ns - runs * early->lower_median_ns - charged_ns_[slice]);

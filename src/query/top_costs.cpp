@@ -288,6 +288,15 @@ void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
   }
 }
 
+// The most steps in which an excess can have shown. Drift may have many runs in each, and its span
+// numbers that the program skipped.
+std::uint64_t most_steps(const BarrierSums& barrier, const StandingExcess& excess, Span span) {
+  if (!excess.drift || barrier.steps.dropped == 0 || span.empty())
+    return std::min(span.size(), barrier.steps.saved);
+  return sum_span(*barrier.source, span, Detail::without_chains, SummaryPart::cells_and_ops)
+      .steps.saved;
+}
+
 // A row that is mostly causes counts the steps of the rest of its cost too, unless that is a
 // trifle.
 void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
@@ -303,7 +312,8 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
       continue;
     cost.also_in = cost.also_in.with(span);
     const auto steps = static_cast<std::uint64_t>(runs[excess.op.hash()] += excess.runs);
-    cost.steps = std::max(cost.steps, std::min({steps, cost.also_in.size(), cost.saved}));
+    cost.steps = std::max(
+        cost.steps, std::min({steps, most_steps(*barrier, excess, cost.also_in), cost.saved}));
   }
   if (cost.steps == cost.blame.steps) cost.also_in = {};
 }
@@ -332,9 +342,8 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   }
   if (largest.drift && !largest.ended && cost.drift_ns > cost.standing_ns) cost.drift = largest;
   const Span span = largest.span.within(barrier->span);
-  cost.steps =
-      std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)),
-                                                   std::min(span.size(), barrier->steps.saved)));
+  cost.steps = std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)),
+                                                            most_steps(*barrier, largest, span)));
   cost.source = barrier->source;
   cost.saved = barrier->steps.saved;
   cost.total_ns = barrier->steps.total_ns;

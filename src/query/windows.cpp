@@ -253,7 +253,7 @@ CriticalPath::CriticalPath(std::span<const ExactStretch> stretches, const RunTot
     stored = found->second;
   }
   std::vector<Span> in_stored;
-  Generation taken_until{};  // A restarted agent's first window claims its predecessor's too.
+  Generation taken_until{};  // In older runs, a successor's first window claims all before it.
   for (const Piece& piece : stored) {
     const Span span = span_in(piece.head);
     if (!span_.holds(span.from) || span.end > span_.end || span.from < taken_until) continue;

@@ -55,6 +55,8 @@ class PathWindow {
  public:
   PathWindow(Generation first, std::uint64_t members) : first_(first), members_(members) {}
 
+  // While it is still empty.
+  void skip_to(Generation first) { first_ = first; }
   PathShares& shares() { return shares_; }
   // After a generation's shares have been added. Any that were skipped have been dropped.
   void count(Generation generation, Nanos triggered_ns, Nanos duration_ns) {

@@ -145,6 +145,64 @@ Nanos unexplained_waits_ns(const StepLeg& leg, std::span<const CauseSum> causes,
   return std::max<Nanos>(sum_ns, 0);
 }
 
+// A generation that ends with another op than usual was held only against its like, so its walk
+// has found nothing seldom in it. This is what that op added, if only its rank ran it, or else
+// zero.
+Nanos added_by_last_op_ns(const StepLeg& leg, const StepJudge::Facts& step) {
+  const Chain& chain = *leg.chain();
+  const std::vector<const Record*> paths = step.usual.paths_like(leg);
+  if (leg.runs > 1 || chain.fold || chain.links.empty() || paths.size() < kLeastUsualPaths)
+    return 0;
+  const Label& last = chain.links.front().op;
+  const Record& usual = *paths[(paths.size() - 1) / 2];
+  if (usual.chains.front().fold || is_in_call(last) || step.usual.has_on_path(last)) return 0;
+  std::map<std::uint64_t, Nanos> added;  // These two are by the op's hash.
+  std::map<std::uint64_t, Nanos> lacking;
+  for (const Link& link : chain.links) {
+    if (!is_in_call(link.op) && !is_outsider(link.node, step) && !step.usual.has_on_path(link.op))
+      added[link.op.hash()] += link.duration_ns;
+  }
+  // A rank that any delay has reached runs the same ops later than the others, and so has a lead.
+  Nanos lead_ns = leg.longest->margin_ns.value_or(0) - usual.margin_ns.value_or(0);
+  leg.longest->each_cause([&](const Cause& known) {
+    lead_ns -= fault_ns(known);
+    if (const auto op = added.find(known.op.hash()); op != added.end())
+      op->second -= known.excess_ns();
+  });
+  for (const Link& link : usual.chains.front().links) {
+    if (!is_in_call(link.op) && std::ranges::count(chain.links, link.op, &Link::op) == 0)
+      lacking[link.op.hash()] += link.duration_ns;
+  }
+  // A further call gives the usual op beside it another name, and that one is known by its length.
+  // The last may hold whatever is not found so.
+  Nanos moved_ns = 0;
+  for (const auto& [hash, length_ns] : lacking) {
+    const auto off_ns = [usual_ns = length_ns](const auto& op) {
+      return std::abs(op.second - usual_ns);
+    };
+    const auto renamed = std::ranges::min_element(added, {}, off_ns);
+    if (renamed != added.end() && off_ns(*renamed) <= length_ns / kLeastRemainderPart) {
+      added.erase(renamed);
+    } else {
+      moved_ns += length_ns;
+    }
+  }
+  const Nanos added_ns = added[last.hash()] - moved_ns;
+  return added_ns >= kLeastStepExcessNs && 4 * lead_ns > 3 * added_ns ? std::min(added_ns, lead_ns)
+                                                                      : 0;
+}
+
+// A run that is a cause already, for having been late, is not counted twice.
+void add_to_run(std::vector<CauseSum>& causes, const Cause& more) {
+  const auto late = std::ranges::find_if(causes, [&](const CauseSum& sum) {
+    const Cause& known = sum.cause;
+    return same_culprit(known, more) && known.op_id == more.op_id && known.runs == 1 &&
+           more.runs == 1 && known.typical_ns >= more.excess_ns();
+  });
+  if (late == causes.end()) return void(add_cause(causes, {more}));
+  late->cause.typical_ns -= more.excess_ns();
+}
+
 void lower_excess(Cause& cause, Nanos to_ns) {
   if (to_ns < cause.excess_ns() / kLeastRemainderPart) to_ns = 0;
   if (cause.kind == CauseKind::op && cause.typical_ns > 0) {
@@ -320,14 +378,16 @@ void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos m
   if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
 }
 
-// An op that outlasts the whole usual leg cannot have run like that in the usual step.
+// An op that outlasts the whole usual leg cannot have run like that in the usual step. Nor has a
+// last op that the usual path lacks.
 void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
   const UsualStep& usual = step.usual;
   const Record& record = *held.leg->longest;
   const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
+  const Nanos added_ns = added_by_last_op_ns(*held.leg, step);
   for (CauseSum& runs : ops_on(record.chains.front())) {
     Cause& op = runs.cause;
-    if (op.duration_ns <= usual_ns) break;
+    if (op.duration_ns <= usual_ns && added_ns == 0) break;
     Nanos part_ns = op.duration_ns;
     Nanos margin_ns = record.margin_ns.value_or(0);
     record.each_cause([&](const Cause& known) {
@@ -336,7 +396,10 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       if (known.scope == CauseScope::node && known.node == record.ready_last)
         margin_ns -= known.excess_ns();
     });
-    if (part_ns <= usual_ns) continue;
+    if (part_ns <= usual_ns) {
+      if (op.link != 0U || added_ns == 0) continue;
+      part_ns = std::min(part_ns, added_ns);
+    }
     Nanos room_ns = held.excess_ns() - sum_of_excess_ns(held.causes);
     if (!is_in_call(op.op) && !is_outsider(op.node, step))
       room_ns -= unexplained_waits_ns(*held.leg, held.causes, step);
@@ -370,7 +433,9 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       op.kind = kind;
       op.scope = scope;
       op.duration_ns = op.typical_ns + time_ns;
-      if (time_ns > 0) add_cause(held.causes, {op});
+      if (time_ns <= 0) return;
+      if (added_ns > 0) return add_to_run(held.causes, op);
+      add_cause(held.causes, {op});
     };
     add(CauseKind::op, CauseScope::node, parts.own_ns);
     add(CauseKind::op, CauseScope::all, parts.common_ns);

@@ -316,7 +316,7 @@ struct Segment {
   std::atomic<std::uint32_t> lanes_used;
   std::atomic<std::uint32_t> ops_used;  // The highest index.
   std::atomic<std::uint32_t> note_bytes;
-  std::atomic<std::uint32_t> finalizing;  // 1 once MPI_Finalize has been called.
+  std::atomic<std::uint32_t> finalizing;  // Not 0 once MPI_Finalize has been called.
   Ring<ChangeCopy, 8> changes;            // Each is written here first.
 
   alignas(64) std::atomic<std::uint64_t> arrivals_read;  // By the agent.

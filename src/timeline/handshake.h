@@ -47,6 +47,9 @@ inline constexpr int kStarterDescriptor = 4;
 inline constexpr char kServing = 1;
 inline constexpr char kHandover = 2;
 inline constexpr char kGivenUp = 3;  // A last word: no keeper can go on with this host.
+// In a segment's `finalizing`: a handler has made that call inside another. The library may then
+// move no more of its messages, so agents let all ranks off their last meeting.
+inline constexpr std::uint32_t kFinalizingInCall = 2;
 
 struct Hello {
   std::uint32_t version = kVersion;

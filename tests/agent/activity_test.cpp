@@ -98,6 +98,7 @@ struct Doing {
   std::string file{};
   bool on_futex = false;
   std::string worker{};  // If so, it waits for its OpenMP team, in which another thread is there.
+  int line = 1;
 };
 
 // A rank whose runs of one op, and their samples, a test writes.
@@ -163,13 +164,14 @@ class SampledOp : public testing::Test {
                       .worker = worker,
                       .kind = asleep ? Sample::Kind::blocked : Sample::Kind::running,
                       .on_futex = part.on_futex};
-        one.file = {std::hash<std::string>{}(part.function)};
+        one.file = {std::hash<std::string>{}(part.function) + part.line};
         part.file.copy(one.file.path.data(), one.file.path.size());
         one.registers[0] = rank.stacks.size();
       });
       rank.stacks.push_back(std::move(frames));
     };
     const timeline::ReturnAddress own = rank.code_of(part.function);
+    rank.functions.back().front().line = part.line;
     if (part.worker.empty()) return add(false, {own});
     const timeline::ReturnAddress runtime = rank.code_of("GOMP_parallel", "libgomp.so");
     add(false, {runtime, own});
@@ -195,6 +197,18 @@ TEST_F(SampledOp, OfTwoSleepsTheUsualOneIsNotGivenAsSure) {
   run_often({log});
   const Cause cause = cause_in(run({{12 * kMilli, "read_forcing", true}, log}, 0), 40 * kMilli);
   EXPECT_TRUE(innermost(cause) == "read_forcing" || cause.sampled_ns) << innermost(cause);
+}
+
+TEST_F(SampledOp, OfTwoSleepsInOneFunctionAFarLongerLaterOneIsThePlace) {
+  const auto place = [&](Nanos first_ms, Nanos second_ms, Nanos usual_ms) {
+    const Stretch work = run({{first_ms * kMilli, "read_forcing", true, "", false, "", 8},
+                              {second_ms * kMilli, "read_forcing", true, "", false, "", 9}},
+                             usual_ms * kMilli);
+    return std::string(cause_in(work, usual_ms * kMilli).stack.at(0).source());
+  };
+  EXPECT_EQ(place(10, 100, 1), "model.c:9");
+  // The second is the usual one, which the first has put off.
+  EXPECT_EQ(place(60, 50, 50), "model.c:8");
 }
 
 TEST_F(SampledOp, OneSampleOfABriefSleepIsNotThePlaceOfALongDelay) {

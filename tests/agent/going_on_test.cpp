@@ -129,5 +129,19 @@ TEST(GoingOn, AnAgentThatKeepsRunningOutOfMemoryIsStartedEverMoreSeldom) {
   EXPECT_TRUE(costs_nothing_at(start + 61 * kSecond));
 }
 
+TEST(GoingOn, PausesThatRanksCutShortDoNotAddUp) {
+  for (const bool lacks_memory : {false, true}) {
+    agent::RestartPolicy policy(NodeId{2});
+    LocalTime now;
+    for (int kills = 1; kills <= 100; ++kills) {
+      const LocalTime start = lacks_memory ? policy.on_lack_of_memory(now) : policy.on_kill(now);
+      ASSERT_LE(start - now, (lacks_memory ? 6 : 5) * kSecond) << kills;
+      ASSERT_TRUE(kills < 20 || start - now >= 5 * kSecond) << kills;
+      now = std::min(start, now + 3 * kSecond);
+      policy.on_pause_ended(now);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

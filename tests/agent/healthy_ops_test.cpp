@@ -213,8 +213,9 @@ TEST(HealthyOps, AfterACouplingAreNoSeldomWorkOfTheRanksThatWaited) {
   }
 }
 
-// The first component writes output a step before some couplings, and the second waits for that.
-TEST(CoupledOutput, IsMostOfTheWaitThatItCauses) {
+// The first component writes output so many steps before some couplings, and the second waits for
+// that.
+Scenario coupled_output(int steps_before) {
   Scenario scenario{.ranks = 4,
                     .ranks_per_host = 4,
                     .splits = {{2}},
@@ -228,16 +229,35 @@ TEST(CoupledOutput, IsMostOfTheWaitThatItCauses) {
   for (int step = 1; step <= 240; ++step) {
     scenario.order.insert(scenario.order.end(), {0, 1});
     if (step % 4 == 0) scenario.order.push_back(2);
-    if (step % 48 != 47) continue;
+    if (step % 48 != 48 - steps_before) continue;
     scenario.order.push_back(3);
     for (const std::uint32_t rank : {0, 1})
       scenario.uneven_ns[{scenario.calls() - 1, rank}] = 25 * kMilli;
   }
-  const Recorded run(scenario);
-  const auto is_unknown = [](const Cause& cause) { return cause.kind == CauseKind::unknown; };
-  const Nanos unknown_ns = run.excess_ns(is_unknown, 0, "world.split0.rank2");
-  RecordProperty("unknown_ms", static_cast<int>(unknown_ns / kMilli));
-  EXPECT_GT(run.excess_ns(is_any_op, 0, "world.split0.rank2"), 2 * unknown_ns);
+  return scenario;
+}
+
+bool is_unknown(const Cause& cause) { return cause.kind == CauseKind::unknown; }
+
+TEST(CoupledOutput, EarlyInTheIntervalIsPutOnNoRankThatWaited) {
+  const Recorded run(coupled_output(3));
+  for (const std::uint32_t rank : {2, 3})
+    EXPECT_LT(run.excess_ns(is_op_of_rank(rank), 0, "world.split0.rank2"), kMilli);
+  const auto is_output = [](const Cause& cause) {
+    return is_of_all(cause) && cause.op.name().find(function_of(4)) != std::string_view::npos;
+  };
+  RecordProperty("named_ms",
+                 static_cast<int>(run.excess_ns(is_output, 0, "world.split0.rank2") / kMilli));
+}
+
+TEST(CoupledOutput, IsAllOfTheWaitThatItCauses) {
+  const Recorded run(coupled_output(1));
+  const auto is_output = [](const Cause& cause) {
+    return is_of_all(cause) && cause.node < NodeId{2};
+  };
+  EXPECT_LT(run.excess_ns(is_unknown, 0, "world.split0.rank2"), kMilli);
+  // No generation follows the last.
+  EXPECT_NEAR(run.excess_ns(is_output, 0, "world.split0.rank2"), 4 * 25 * kMilli, 4 * kMilli);
 }
 
 TEST(BriefDelays, ThatRecurAreNoInterrupts) {

@@ -153,6 +153,24 @@ TEST(Recovery, ASuccessorPlacesWhatItReplaysByItsPredecessorsFixes) {
   EXPECT_LT(worst_ns, 100 * kMicro);
 }
 
+// A reader gives a window's shares to all the generations that it claims.
+TEST(Recovery, AWindowOfThePathClaimsOnlyTheGenerationsThatItHas) {
+  const Scenario scenario = three_hosts(80, 100 * kMilli);
+  for (const NodeId agent : {NodeId{0}, NodeId{2}}) {
+    for (const SimTime at : {SimTime{1'300 * kMilli}, SimTime{4 * kSecond}}) {
+      const RecoveredJob run(scenario, {{agent, at}});
+      int windows = 0;
+      for (const TotalsWindow& window : run.ledger.totals()) {
+        if (!window.path) continue;
+        ++windows;
+        const Record& first = run.ledger.world().records.at(raw(window.path->first));
+        EXPECT_NEAR(window.from_ns, first.triggered_ns - first.duration_ns, kMilli);
+      }
+      EXPECT_GT(windows, 0);
+    }
+  }
+}
+
 TEST(Recovery, TotalsOutliveTheAgentsThatHeldOrAwaitedThem) {
   Scenario scenario = three_hosts(480, 25 * kMilli);
   for (std::uint32_t step = 5; step < scenario.steps; step += 10)
@@ -205,18 +223,11 @@ std::vector<AgentKill> random_kills(std::uint64_t seed, const Scenario& scenario
 }
 
 // These jobs make and free a communicator in each step.
-TEST(Recovery, FewOldDelaysAreChargedAgain) {
-  Findings sum;
+TEST(Recovery, NoOldDelayIsChargedAgain) {
   for (const std::uint64_t seed : {162, 539, 546}) {
     const Scenario scenario = scenario_to_kill(seed);
-    const Execution execution(scenario);
-    Ledger ledger;
-    Job job(execution, ledger, {.spills = true, .kills = random_kills(seed, scenario)});
-    ASSERT_TRUE(job.finish());
-    sum.add(judge(execution, job, ledger));
+    EXPECT_EQ(RecoveredJob(scenario, random_kills(seed, scenario)).findings.wrong, 0) << seed;
   }
-  RecordProperty("wrong", static_cast<int>(sum.wrong));
-  EXPECT_LT(100 * sum.wrong, sum.generations);
 }
 
 TEST(Recovery, RandomJobsLiveThroughRandomKills) {

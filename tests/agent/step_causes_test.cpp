@@ -120,6 +120,19 @@ INSTANTIATE_TEST_SUITE_P(Steps, OutputBesideTheSum,
                          testing::Combine(testing::Values(1, 3), testing::Bool(),
                                           testing::Values(10 * kMicro, 4 * kMilli)));
 
+// From step 40 on, a further sum comes in the midst of the work.
+TEST_F(StepsTest, ADelayAfterALaterSumMovesNoBorder) {
+  const auto delay_ns = [](std::size_t n) { return n >= 50 && n % 10 == 0 ? 15 * kMilli : 0; };
+  for (std::size_t n = 1; n <= 120; ++n) {
+    if (n >= 40) call("main:7 > averages:4 > MPI_Allreduce", 9 * kMilli);
+    n < 20 ? walk(kCfl, run_of("dynamics", 15 * kMilli))
+           : call(kCfl, (n < 40 ? 15 : 6) * kMilli + delay_ns(n));
+  }
+  ASSERT_EQ(end(), 120U);
+  for (std::size_t n = 45; n < 120; ++n)
+    EXPECT_NEAR(step(n).duration_ns, 15 * kMilli + delay_ns(n), 2 * kMilli) << n;
+}
+
 class DelaysAroundAMark : public StepsTest {
  protected:
   // All ranks end step 80 with means, and rank 1 then reads the forcing, in one run of one op.

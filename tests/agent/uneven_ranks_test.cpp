@@ -44,6 +44,24 @@ TEST(UnevenRanks, ThatAreSlowAlikeDoNotHideEachOther) {
   }
 }
 
+// Rank 1 holds up its neighbours in each step, so rank 3 begins the next op before them.
+TEST(UnevenRanks, AHeadStartOfOneIsNoExcessOfAnotherInAnOpsFirstRuns) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U, 1U}) {
+    for (const Nanos head_start_ns : {0 * kMilli, 30 * kMilli, 150 * kMilli}) {
+      SCOPED_TRACE(testing::Message() << ranks_per_host << " on a host, " << head_start_ns);
+      Scenario scenario{.ranks = 4,
+                        .ranks_per_host = ranks_per_host,
+                        .step = {{Verb::sendrecv, 100 * kMilli}, {Verb::allreduce, 50 * kMilli}},
+                        .steps = 8,
+                        .jitter = 0.01,
+                        .uneven_ns = {{{5, 2}, 100 * kMilli}}};
+      for (std::uint32_t step = 0; step < scenario.steps; ++step)
+        scenario.uneven_ns[{2 * step, 1}] = head_start_ns;
+      EXPECT_NEAR(Charges(scenario, "world", 2).own_ns[2], 100 * kMilli, 5 * kMilli);
+    }
+  }
+}
+
 // Its one neighbour on the host is all that was spared.
 TEST(UnevenRanks, OneIsHeldAgainstThoseOfAllHosts) {
   const Charges charged({.ranks = 8,

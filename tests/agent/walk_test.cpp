@@ -178,6 +178,81 @@ TEST(AgentWalk, ACoupledModelsDelayBeforeThePreviousTriggerIsTheCause) {
   }
 }
 
+// They couple after every few steps, and all steps end at one place. Each delay is charged once.
+TEST(AgentWalk, ACoupledModelsDelayIsTheCauseWhereverInTheIntervalItLies) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U, 1U}) {
+    for (const std::uint32_t interval : {4U, 12U}) {
+      Scenario scenario{.ranks = 4,
+                        .ranks_per_host = ranks_per_host,
+                        .splits = {{2}},
+                        .prologue = {{Verb::split, kMilli, 1}},
+                        .step = {{Verb::reduce, 4 * kMilli, 1},
+                                 {Verb::allreduce, 2 * kMilli, 1},
+                                 {Verb::sendrecv, 10 * kMicro, 0, 2}},
+                        .jitter = 0.01};
+      const auto is_late = [](std::uint32_t turn) { return turn >= 10 && turn % 3 != 0; };
+      for (std::uint32_t turn = 0; turn < 24; ++turn, scenario.order.push_back(2)) {
+        for (std::uint32_t step = 0; step < interval; ++step) {
+          const auto call = static_cast<std::uint32_t>(1 + scenario.order.size());
+          if (is_late(turn) && step == turn % 4)
+            scenario.delays.push_back({call, 3, DelayKind::extra_work, 12 * kMilli});
+          scenario.order.insert(scenario.order.end(), {0, 1});
+        }
+      }
+      const Execution execution(scenario);
+      Ledger ledger;
+      ASSERT_TRUE(Job(execution, ledger).finish());
+      const auto& waiter = ledger.logs().at(BarrierId{hash_name("world.split0.rank0")});
+      for (std::uint32_t turn = 10; turn < 23; ++turn) {
+        Nanos late_ns = 0;
+        waiter.records.at((turn + 1) * interval).each_cause([&](const Cause& cause) {
+          EXPECT_TRUE(cause.charged_to_node() && cause.node == NodeId{3}) << turn;
+          late_ns += cause.excess_ns();
+        });
+        EXPECT_NEAR(late_ns, is_late(turn) ? 12 * kMilli : 0, kMilli) << turn;
+      }
+    }
+  }
+}
+
+// The first model waits in every step. The second has a delay, and three steps later its solver
+// takes further turns.
+TEST(AgentWalk, ADelayThatACouplingHasHadInFullIsNoCauseOfALaterWait) {
+  for (const std::uint32_t ranks_per_host : {4U, 1U}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = ranks_per_host,
+                      .splits = {{2}},
+                      .prologue = {{Verb::split, kMilli, 1}},
+                      .step = {{Verb::reduce, 10 * kMicro, 1},
+                               {Verb::allreduce, 2 * kMilli, 1},
+                               {Verb::sendrecv, 10 * kMicro, 0, 2}},
+                      .jitter = 0.01,
+                      .programs = 2};
+    for (std::uint32_t step = 0; step < 60; ++step) {
+      for (std::uint32_t turn = 0; turn < (step == 43 ? 10 : 4); ++turn) {
+        const auto call = static_cast<std::uint32_t>(1 + scenario.order.size());
+        for (const std::uint32_t rank : {2, 3}) scenario.uneven_ns[{call, rank}] = 2 * kMilli;
+        if (step == 40 && turn == 3)
+          scenario.delays.push_back({call, 3, DelayKind::extra_work, 20 * kMilli});
+        scenario.order.push_back(0);
+      }
+      scenario.order.insert(scenario.order.end(), {1, 2});
+    }
+    const Execution execution(scenario);
+    Ledger ledger;
+    ASSERT_TRUE(Job(execution, ledger).finish());
+    const auto& waiter = ledger.logs().at(BarrierId{hash_name("world.split0.rank0")});
+    const Cause delay = waiter.records.at(41).cause.value();
+    EXPECT_NEAR(delay.excess_ns(), 20 * kMilli, kMilli);
+    const Record& later = waiter.records.at(44);
+    EXPECT_GT(later.duration_ns, later.usual_ns.value() + 10 * kMilli);
+    const auto is_the_delay = [&](const Link& link) {
+      return link.node == delay.node && link.op_id == delay.op_id;
+    };
+    EXPECT_TRUE(std::ranges::none_of(later.chains.at(0).links, is_the_delay));
+  }
+}
+
 TEST(AgentWalk, ARankIsChargedOnlyWhatItHadBeyondADelayOfAll) {
   for (const Nanos own_ns : {5 * kMilli, 20 * kMilli, 100 * kMilli}) {
     for (const std::uint32_t ranks_per_host : {4U, 2U, 1U}) {

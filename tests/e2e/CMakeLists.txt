@@ -66,6 +66,7 @@ function(add_pytest name file)
 endfunction()
 
 file(GLOB files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS test_*.py known/test_*.py)
+list(REMOVE_ITEM files known/test_ulfm.py)
 if(LASTIN_SANITIZER) # left_out.py says why.
   list(FILTER files EXCLUDE REGEX "^known/|^test_(install|mpi_cost).py$")
 endif()
@@ -82,6 +83,8 @@ foreach(topic mpi_neighbours mpi_waits)
                          "PYTEST_ADDOPTS=-k build-" OMPI_CC=gcc
                          "MPICH_CC=gcc -Wl,-rpath,${downloads}-mpich5/lib")
 endforeach()
+add_pytest(known_ulfm known/test_ulfm.py SUITE mpi
+           ENVIRONMENT LASTIN_MPI_PREFIXES=${downloads}-openmpi5 OMPI_CC=gcc)
 add_pytest(archive archive_checks.py SUITE dist)
 add_pytest(traces perfetto_checks.py SUITE perfetto
            ENVIRONMENT LASTIN_VIZTRACER_PREFIX=${downloads}-perfetto)

@@ -37,6 +37,7 @@ LEFT_OUT = {
             "sanitizers reserve terabytes of address space",
         "test_sites.py::test_the_doctor_names_an_address_*":
             "sanitizers reserve terabytes of address space",
+        "test_full_size.py::test_a_burst_*": "its root needs 800 MB even without one",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
         "test_prefix.py::test_a_job_that_may_write_no_file_*":
             "ThreadSanitizer writes one before the program starts",

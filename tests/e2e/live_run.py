@@ -118,10 +118,10 @@ def two_machines(lastin):
 
 
 @contextlib.contextmanager
-def outliving_its_script(lastin, launch, store, command):
+def outliving_its_script(lastin, launch, store, command, *flags):
     """Run `night`, whose launcher has ended and left the command running in the background."""
     script = 'setsid "$@" >/dev/null 2>&1 & while [ ! -e leave ]; do sleep 0.1; done'
-    launcher = lastin.start(launch, "--run", "night", *store, "--", "sh", "-c", script, "-",
+    launcher = lastin.start(launch, "--run", "night", *store, *flags, "--", "sh", "-c", script, "-",
                             *command)
     wait_for_saved(lastin, 1, *store)
     job = family(launcher)

@@ -152,6 +152,6 @@ def drop(host, rule):
     return lambda: host.shell("nft delete table ip t")
 
 
-def throttle(host):
-    host.shell("tc qdisc add dev eth0 root tbf rate 100mbit burst 16kb latency 200ms")
+def throttle(host, rate="100mbit"):
+    host.shell(f"tc qdisc add dev eth0 root tbf rate {rate} burst 16kb latency 200ms")
     return lambda: host.shell("tc qdisc del dev eth0 root")

@@ -1,16 +1,19 @@
 """Jobs whose batch system kills all that a host's ranks have started, once those have ended."""
 
 import signal
+import time
 
 import pytest
 
 from bench.mpi.jobs import OPENMPI
 from conftest import wait_until
-from edge_jobs import wait_for_saved
-from model_jobs import AS_A_STEP, Cluster, kill_step, model  # noqa: F401
+from edge_jobs import agent_of, wait_for_saved
+from live_run import is_gone
+from model_jobs import AS_A_STEP, Cluster, kill_step, model, processes_on  # noqa: F401
 from mpi_programs import mpirun, sanitizer_options  # noqa: F401
 from standing import Collectors
 from test_mpi_harmless import build_plain
+from whole_job import suspended
 
 IN_SLURM = ["env", "SLURM_STEP_ID=0"]
 
@@ -41,6 +44,28 @@ def test_no_rank_is_said_to_be_first_beside_one_that_was_killed_with_its_agent(l
     assert job.process.wait(60) != 0
     reason = lastin.json("why", "world", 20)[0]["reason"]
     assert "rank 0" not in reason or "no word came of rank 1; of the ranks heard from" in reason
+
+
+def test_an_agent_that_is_killed_as_its_step_ends_forgets_no_word_of_other_hosts(lastin, program):
+    """Slurm kills one process after another, so the keeper may start a successor meanwhile."""
+    hosts = Cluster(lastin, 2)
+    job = hosts.start("--enable-recovery", program, "term")
+    wait_for_saved(lastin, 20)
+    here, there = [{one.info["name"]: one for one in processes_on(host)} for host in hosts]
+
+    def for_the_launchers_note():
+        return [file.read_text() for file in lastin.folder.rglob("ends-*")]
+
+    first = ["rank 1 was the first to end, without MPI_Finalize"]
+    there["program"].kill()
+    wait_until(lambda: for_the_launchers_note() == first, what="both agents' word")
+    with suspended([there["lastin-keeper"], there["lastin-agent"]]):
+        here["lastin-agent"].kill()
+        wait_until(lambda: is_gone(here["lastin-agent"]))
+        agent_of(here["program"])
+        time.sleep(0.5)
+        assert for_the_launchers_note() == first
+    job.terminate()
 
 
 def check_signals_as_alone(lastin, program):

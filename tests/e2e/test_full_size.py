@@ -1,5 +1,7 @@
 """Tests that take the whole machine. ctest runs nothing beside this file."""
 
+import os
+
 from conftest import BUILD, CORES, json_lines, wait_until
 from live_run import RETURN_NS, SAMPLE_NODE, SANITIZED, check_totals, saved
 
@@ -34,3 +36,14 @@ def test_run_starts_many_nodes_and_records_them(lastin):
     nodes = 1000 if CORES >= 32 and not SANITIZED else 40
     check_totals(lastin.run("run", "-n", nodes, "--", SAMPLE_NODE, 10).stdout, nodes, 10)
     assert saved(lastin) == 10
+
+
+def test_a_burst_is_saved_whole(lastin):
+    """Only collectors that fall a whole buffer behind may cost any of it."""
+    cores = sorted(os.sched_getaffinity(0))[-4:]
+    lastin.run("run", "-n", 4, "--", SAMPLE_NODE.with_name("burst"),
+               preexec_fn=lambda: os.sched_setaffinity(0, cores))
+    [barrier] = lastin.json("barriers")
+    assert {gap["reason_code"] for gap in barrier["gaps"]} <= {"collectors_unavailable"}, barrier
+    assert barrier["state"] == "ended" and not barrier["more_gaps"], barrier
+    assert barrier["saved"] >= 65_536 and barrier["saved"] + barrier["dropped"] == 300_000, barrier

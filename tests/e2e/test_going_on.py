@@ -10,10 +10,10 @@ from conftest import BUILD, wait_until
 from edge_jobs import (  # noqa: F401
     agent_of, edges, kill_helpers, rank_process, ranks_of, wait_for_saved)
 from live_run import is_gone, kill_all
-from model_jobs import Cluster, model, processes_on, steps  # noqa: F401
+from model_jobs import Cluster, model, processes_on, ring, steps  # noqa: F401
 from mpi_programs import build, each_library, mpirun, sanitizer_options, saved  # noqa: F401
 from standing import Collectors
-from test_mpi_harmless import build_plain
+from test_mpi_harmless import build_plain, physics
 from whole_job import suspended
 
 
@@ -74,6 +74,30 @@ def test_a_restart_uses_neither_the_programs_variables_nor_its_files(lastin, edg
     assert data.read_text() == ".."
 
 
+def test_a_new_keeper_names_the_calls_of_a_program_that_was_rebuilt(lastin):
+    program = build_plain(lastin.folder / "model", "rebuilt.c", physics(lastin, "history"))
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program))
+    wait_for_saved(lastin, 1)
+    os.replace(build_plain(lastin.folder / "new", "rebuilt.c", lastin.folder / "libphysics.so"),
+               program)
+    rank = ranks_of(job, "model")[0]
+    kill_helpers(rank)
+    agent_of(rank)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert saved(lastin)[1]["call"].startswith("main:")
+
+
+def test_two_builds_that_began_from_one_path_keep_their_own_names(lastin):
+    for file, name in ("model", "old_sum"), ("new", "new_sum"):
+        build_plain(lastin.folder / file, "named_sum.c", f"-DNAME={name}")
+    replace = "until [ -e started ]; do sleep 0.05; done; mv new model"
+    lastin.run("mpi", "--", *mpirun(OPENMPI, 2, "sh", "-c", (
+        f"if [ $OMPI_COMM_WORLD_RANK = 1 ]; then {replace}; fi; exec ./model")))
+    ops = str([row["op"] for row in lastin.json("profile", "world")])
+    assert "old_sum" in ops and "new_sum" in ops
+
+
 def test_a_new_keeper_waits_for_a_stopped_rank_and_leaves_no_false_note(lastin, edges):
     store = Collectors(lastin).start().ready().flags
     job = lastin.spawn(*mpirun(
@@ -121,6 +145,23 @@ def test_a_stopped_keeper_is_continued_before_communicators_are_overwritten(last
     assert {row["barrier"]: (row["state"], row["saved"] + row["dropped"])
             for row in lastin.json("barriers")} == {
         "world": ("ended", 20), "world.dup0": ("ended", solves * calls)}
+
+
+def test_a_keepers_pause_ends_before_communicators_are_overwritten(lastin, model):
+    job = ring(lastin, 1, model("paced_churn"))
+    wait_for_saved(lastin, 20)
+    [rank] = ranks_of(job.process, model("paced_churn").name)
+    for _ in range(11):
+        agent = agent_of(rank)
+        agent.kill()
+        wait_until(lambda: is_gone(agent))
+    (lastin.folder / "begin").touch()
+    wait_until(lambda: sum(row["saved"] + row["dropped"] for row in lastin.json("barriers"))
+               > 2_400_000, 120, "all generations")
+    (lastin.folder / "go").touch()
+    job.finish()
+    assert lastin.json("runs")[0]["state"] == "ended"
+    assert len(saved(lastin)) == 40
 
 
 def test_finalize_does_not_wait_for_a_rank_that_left_after_all_helpers_died(lastin, monkeypatch):

@@ -34,6 +34,21 @@ def test_a_callback_that_fails_on_one_rank_does_not_hang_finalize(lastin, build)
     assert len(saved(lastin)) == 5
 
 
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_a_handler_that_finalizes_inside_a_call_ends_the_job(lastin, transport):
+    program = build_plain(lastin.folder / "program", "finalizes_in_handler.c", "-D_GNU_SOURCE",
+                          "-rdynamic")
+    record(lastin, OPENMPI, 3, program, timeout=60,
+           env={**os.environ, "LASTIN_TRANSPORT": transport})
+    assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
+
+
+def test_a_caught_error_calls_off_no_last_meeting(lastin):
+    """Only there do they learn that no rank had a generation."""
+    program = build_plain(lastin.folder / "program", "catches_an_error.c")
+    assert "no generation was recorded" in record(lastin, OPENMPI, 2, program, timeout=60).stderr
+
+
 def test_a_callback_that_is_slow_on_one_rank_loses_nothing(lastin, build):
     record(lastin, OPENMPI, 3, build(OPENMPI, "callbacks.c"), "slow")
     assert len(saved(lastin)) == 5
@@ -196,6 +211,22 @@ def test_an_exit_is_not_held_up_and_loses_no_generation(lastin):
 def test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do(lastin):
     program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
     record(lastin, OPENMPI, 2, "env", "SLURM_STEP_ID=0", program, "in_step", status=4)
+
+
+def test_a_programs_own_function_named_on_exit_is_not_called(lastin):
+    source = "void _exit(int); void on_exit(void) { _exit(9); } int main(void) { return 4; }"
+    subprocess.run(["gcc", "-xc", "-", "-o", lastin.folder / "own"], input=source, text=True,
+                   check=True)
+    lastin.run("mpi", "--", "./own", status=4)
+
+
+def test_an_exit_in_a_slurm_step_runs_the_handlers_of_libraries(lastin):
+    tool = build_plain(lastin.folder / "tool.so", "exit_handler_library.c", "-shared", "-fPIC")
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE",
+                          "-Wl,--no-as-needed", tool)
+    (lastin.folder / "go").touch()
+    record(lastin, OPENMPI, 1, "env", "SLURM_STEP_ID=0", program, "on_cue", status=3)
+    assert (lastin.folder / "status").read_text() == "3\n"
 
 
 @pytest.mark.fault

@@ -4,17 +4,19 @@ import copy
 import os
 import shutil
 import signal
+import time
 
 import psutil
 import pytest
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import LASTIN, free_ports, json_lines, wait_until
-from edge_jobs import edges  # noqa: F401
+from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
+from edge_jobs import agent_of, edges, rank_process  # noqa: F401
 from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, kill_all, lockstep,
                       outliving_its_script, saved, wait_for_saved)
+from model_jobs import Cluster, model, processes_on  # noqa: F401
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 from standing import RATE, Collectors, flip_bits, record, start_load
-from whole_job import OtherMachine
+from whole_job import OtherMachine, suspended
 
 
 def test_a_run_is_not_deleted_before_its_program_has_made_a_runtime(lastin):
@@ -253,11 +255,69 @@ def test_a_run_that_still_saves_is_not_deleted_after_its_script_has_ended(lastin
         assert "still recording" in lastin.refused("delete", "--run", "night", *store)
 
 
+def test_a_run_that_outlives_its_script_is_open_until_it_dies(lastin):
+    store = Collectors(lastin).start().ready().flags
+    with outliving_its_script(lastin, "run", store, mpirun(MPICH, 2, SAMPLE_NODE, FOREVER)):
+        assert [run["state"] for run in lastin.json("runs", *store)] == ["open"]
+    wait_until(lambda: lastin.json("runs", *store)[0]["state"] == "incomplete", 60, "its end")
+
+
 def test_an_mpi_job_that_outlives_its_script_is_open(lastin, edges):  # noqa: F811
     store = Collectors(lastin).start().ready().flags
     with outliving_its_script(lastin, "mpi", store, mpirun(OPENMPI, 2, edges(), "hang")):
         assert [run["state"] for run in lastin.json("runs", *store)] == ["open"]
         assert "still recording" in lastin.refused("delete", "--run", "night", *store)
+
+
+def test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted(lastin, model):  # noqa: F811
+    hosts = Cluster(lastin, 1)
+    [host] = hosts  # Only there can its processes be seen.
+    job = hosts.start(model("gated_steps", "-DLIBRARY_SPINS"), "sum", flags=["--run", "night"])
+    wait_for_saved(lastin, 60)
+    helpers = [one for one in processes_on(host) if one.info["name"].startswith("lastin")]
+    with suspended(helpers):
+        kill_all(helpers)
+    time.sleep(5)  # A collector's last status counts for 4 s.
+    assert "still recording" in host.refused("delete", "--run", "night")
+    assert host.json("runs")[0]["state"] in ("open", "silent")
+    (lastin.folder / "go").touch()
+    job.finish()
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
+        lastin, edges, count):  # noqa: F811
+    hosts = Cluster(lastin, count)
+    host = hosts[0]
+    hosts.start("--enable-recovery", edges(), "hang", ranks=[2] * count, flags=["--run", "night"])
+    wait_for_saved(lastin, 20)
+    here = processes_on(host)
+    collectors = [one for each in hosts for one in processes_on(each)
+                  if one.info["name"] in ("lastin", "lastin-warden")]
+    assert len(collectors) == 6
+    with suspended(collectors):
+        kill_all(collectors)
+    kill_all(one for one in here if one.info["name"].startswith("edges")
+             and one.environ()["OMPI_COMM_WORLD_RANK"] == "0")
+    time.sleep(5)  # A collector's last status counts for 4 s.
+    assert "still recording" in host.refused("delete", "--run", "night")
+
+
+def test_a_job_with_no_launcher_is_not_deleted_while_it_has_no_agent(lastin, edges):  # noqa: F811
+    store = Collectors(lastin).start().ready().flags
+    job = lastin.spawn(*mpirun(
+        OPENMPI, 2, "env", f"LD_PRELOAD={BUILD}/lib/liblastin-mpi.so", "LASTIN_RUN=night",
+        f"LASTIN_COLLECTORS={store[1]}", f"LASTIN_KEY_FILE={store[3]}", edges(), "hang"))
+    wait_for_saved(lastin, 20, *store)
+    agent = agent_of(rank_process(job, 0))
+    with suspended([agent.parent()]):
+        agent.kill()
+        time.sleep(13)  # Collectors give a run's writers 10 s to come back.
+        assert lastin.json("runs", *store)[0]["state"] == "open"
+        assert "still recording" in lastin.refused("delete", "--run", "night", *store)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert [(run["state"], run["saved"]) for run in lastin.json("runs", *store)] == [("ended", 40)]
 
 
 def test_a_name_means_no_older_run_while_the_newest_has_a_bad_sector(lastin):

@@ -51,6 +51,7 @@ CHECKS = [
     check_solvers.generations_are_the_calls,
     check_solvers.steps_are_their_generations,
     check_solvers.delayed_ranks_are_the_cause,
+    check_solvers.no_waiter_gets_a_delay,
     check_solvers.solver_never_waits,
     check_solvers.finalize_returns,
     check_solvers.a_crash_loses_only_the_end,

@@ -229,6 +229,12 @@ def status_is_prompt(history):
         usual_ns = statistics.median(history.elapsed(got["began"], got["ended"])
                                      for got in history.events["status"])
         yield usual_ns < SECOND, f"status usually takes {usual_ns} ns"
+    for fault in history.holdups():
+        for got in history.events["status"]:
+            if fault["applied"] <= got["began"] <= fault["undoing"] \
+                    and not history.impaired(got["began"], got["ended"]):
+                took_ns = history.elapsed(got["began"], got["ended"])
+                yield took_ns < STATUS_DUE_NS, f"status took {took_ns} ns {clock(got['began'])}"
 
 
 def paused_ns(history, run, node, began, ended):

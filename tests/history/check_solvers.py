@@ -137,6 +137,31 @@ def outdone_by_stalls(record, off_core_ns, delay_ns):
     return stalls_ns > 0.9 * delay_ns and off_core_ns[rank] > 0.9 * stalls_ns
 
 
+def late_ns(ranks, generation, rank):
+    """How long the rank took in the step, at most, without its wait for the halo's sender. Unlike
+    time off the core, this holds a stall that counts as CPU time, and none that a wait hid."""
+    halo, entered = (column(ranks, field, generation) for field in ("halo_ns", "earliest"))
+    before_ns = halo[rank] - max(column(ranks, "earliest", generation - 1))
+    # These clocks cannot tell which end held up an exchange that both had begun.
+    after_ns = max(entered[one] - max(halo[one], halo[one - 1])
+                   for one in (rank - 1, rank, (rank + 1) % len(ranks)))
+    way_in_ns = max(0, ranks[rank]["latest"][generation] - entered[rank])
+    return max(0, before_ns) + after_ns + way_in_ns
+
+
+def no_waiter_gets_a_delay(history):
+    """No other rank is charged half of a delay, unless its own clock shows half of the charge."""
+    for answer, record, ranks in called(history):
+        delays = column(ranks, "delay_ns", answer.generation)
+        for rank, delay_ns in enumerate(delays) if any(delays) and answer.generation else []:
+            charged_ns = sum(one["excess_ns"] for one in record["causes"]
+                             if one["node"] == rank and is_charged(one))
+            if not delay_ns:
+                lost_ns = late_ns(ranks, answer.generation, rank) + history.slack
+                yield charged_ns <= max(max(delays) / 2, 2 * lost_ns), \
+                    f"{answer}: rank {rank} took {lost_ns} ns, and {delays} is in {answer.text}"
+
+
 def delayed_ranks_are_the_cause(history):
     named, head_starts, unwitnessed = [], [], []
     for answer, record, ranks in called(history):

@@ -22,9 +22,10 @@ enum {
 };
 
 // The call began between the first two times. `latest_ns` is 0 until that is known, and `left_ns`
-// until the sum has come. `off_core_ns` is since the call before, in steps with a delay.
+// until the sum has come. `off_core_ns` is since the call before, in steps with a delay. `halo_ns`
+// is when the rank began the step's exchange with its neighbours.
 typedef struct {
-  int64_t earliest_ns, latest_ns, left_ns, delay_ns, off_core_ns;
+  int64_t earliest_ns, latest_ns, left_ns, delay_ns, off_core_ns, halo_ns;
   double sum;
 } Call;
 
@@ -144,6 +145,7 @@ int main(int argc, char** argv) {
     // Terms of very different sizes, so that adding them in another order changes the sum's bits.
     const double own = (rank % 2 ? -1e9 : 1e9) + (1.0 + phase) / (3 + rank);
     double halo = 0;
+    world_calls[n].halo_ns = now_ns();
     MPI_Sendrecv(&own, 1, MPI_DOUBLE, (rank + 1) % ranks, 0, &halo, 1, MPI_DOUBLE,
                  (rank + ranks - 1) % ranks, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     work(rand_r(&dice) % work_ns);

@@ -9,8 +9,8 @@ from pathlib import Path
 from . import recorders
 
 BARRIERS = ["side", "world"]
-CALL = struct.Struct("6q")
-FIELDS = "earliest latest left delay_ns off_core_ns sum".split()
+CALL = struct.Struct("7q")
+FIELDS = "earliest latest left delay_ns off_core_ns halo_ns sum".split()
 PERIOD = 1000
 SANITIZER = os.environ.get("LASTIN_SANITIZER")
 # The preloaded library comes before a sanitizer's, and MPI libraries leak and race.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "oracle/cause_judge.h"
 #include "record/columns.h"
@@ -10,12 +11,23 @@
 namespace lastin::oracle {
 namespace {
 
+// An op that arrives this far ahead waits for a trigger, as the manual says.
+constexpr std::uint64_t kMostAhead = 4'096;
+
 // Lengths are measured on clocks that may be off by 500 ppm, and tick in whole nanoseconds.
 bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
   return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
 }
 
 bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id == b.op_id; }
+
+// A link that repeats the run before it, and displaces nothing, is a part of that run's wait.
+Link as_released(const Chain& chain, std::size_t index, bool displaced) {
+  Link released = chain.links[index];
+  if (!displaced && index > 0 && same_run(released, chain.links[index - 1]))
+    released.wait_ns += released.duration_ns + chain.links[index - 1].wait_ns;
+  return released;
+}
 
 }  // namespace
 
@@ -31,7 +43,7 @@ void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<co
     return check(record.waited_on.value().node, record.waited_on.value().op);
   }
   for (const Chain& chain : record.chains) {
-    const std::string wrong = judge_chain(barrier, record, chain);
+    const std::string wrong = judge_chain(barrier, record, chain, earlier);
     if (!wrong.empty()) complaints.push_back(wrong);
   }
   for (const NodeId node : {record.ready_last, record.waited_on.value().node}) {
@@ -58,8 +70,8 @@ void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<co
   });
 }
 
-std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
-                                    const Chain& chain) const {
+std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record, const Chain& chain,
+                                    std::span<const Record> earlier) const {
   if (chain.links.empty()) return "a chain is empty";
   const Run* previous = nullptr;
   bool displaced = false;  // The link before stands for `previous` and the ops after it.
@@ -71,8 +83,10 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
     };
     // A fold lists a slow message or relay as a link with no op.
     if (index > 0 && link.delayed_by == DelayedBy::folded && link.op.name() == "(wait)" &&
-        !link.stalls.empty())
+        !link.stalls.empty()) {
+      if (!truly_waited(barrier, record, earlier, link)) return wrong("nobody waited so");
       continue;
+    }
     const Run* run = history_.find(link.node, link.op_id);
     // A hog's link has the number of the op that it kept waiting. In a fold that may be left out.
     if (run != nullptr && link.unusual && link.typical_ns == 0 && workload_.workers > 1 &&
@@ -96,17 +110,77 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
       return wrong("is not an arrival of this generation");
     }
     if (index != 0) {
-      Link released = chain.links[index - 1];
-      if (!std::exchange(displaced, false) && index > 1 &&
-          same_run(released, chain.links[index - 2])) {
-        released.wait_ns += released.duration_ns + chain.links[index - 2].wait_ns;
-      }
+      const Link released = as_released(chain, index - 1, std::exchange(displaced, false));
       const std::string release = judge_release(released, *previous, *run);
       if (!release.empty()) return wrong(release);
     }
     previous = run;
   }
-  return judge_end(barrier, record, chain, *previous);
+  if (chain.fold || !chain.continues_in) return judge_end(barrier, chain, *previous);
+  const Link released = as_released(chain, chain.links.size() - 1, displaced);
+  if (holds_the_release(earlier, *chain.continues_in, released, *previous)) return "";
+  return "a chain goes on in a record that lacks its next link";
+}
+
+// That record may in turn leave the link to one before it.
+bool ChainJudge::holds_the_release(std::span<const Record> records, Generation generation,
+                                   const Link& link, const Run& run) const {
+  const auto released_it = [&](const Link& held) {
+    const Run* next = history_.find(held.node, held.op_id);
+    return next != nullptr && judge_release(link, run, *next).empty();
+  };
+  std::set<Generation> named{generation};
+  for (auto record = records.rbegin(); record != records.rend() && !named.empty(); ++record) {
+    if (named.erase(record->generation) == 0) continue;
+    for (const Chain& chain : record->chains) {
+      if (std::ranges::any_of(chain.links, released_it)) return true;
+      if (chain.continues_in) named.insert(*chain.continues_in);
+    }
+  }
+  return false;
+}
+
+// Whether, since the last record with a chain, an op began that long after a sender on one of the
+// stall's nodes ended, or after the last arrival at a generation whose trigger it waited for.
+bool ChainJudge::truly_waited(std::uint32_t barrier, const Record& record,
+                              std::span<const Record> earlier, const Link& link) const {
+  const Stall& stall = link.stalls.front();
+  if (link.node != stall.node || link.wait_ns != stall.duration_ns) return false;
+  const auto was_kept = [&](const Run& run) {
+    const auto since = [&](const Run* before) {
+      const Nanos waited_ns = run.begin_ns - before->end_ns;
+      return waited_ns >= stall.duration_ns ||
+             measured_as(waited_ns, stall.duration_ns, transit_ns_.value_or(0));
+    };
+    const auto is_an_end = [&](std::uint32_t node) {
+      return node == raw(stall.node) || node == raw(stall.peer);
+    };
+    for (const Run* input : history_.inputs(run)) {
+      if ((is_an_end(run.node) || is_an_end(input->node)) && since(input)) return true;
+    }
+    for (const WorkloadWait& wait : workload_.ops[run.op].after) {
+      const auto step = workload_.awaited_step(wait, run.step);
+      if (step && wait.kind == WorkloadWait::Kind::barrier &&
+          since(history_.arrivals(wait.target, *step / workload_.barriers[wait.target].every)[0]))
+        return true;
+    }
+    return run.step > kMostAhead && is_an_end(run.node) &&
+           waited_for_trigger(run, barrier, run.step - 1 - kMostAhead) &&
+           since(history_.arrivals(barrier, run.step - 1 - kMostAhead)[0]);
+  };
+  const auto ready_ns = [&](const Record& one) {
+    return history_.arrivals(barrier, raw(one.generation))[0]->end_ns;
+  };
+  const auto walked = std::find_if(earlier.rbegin(), earlier.rend(),
+                                   [](const Record& one) { return !is_ordinary(one); });
+  const Nanos from_ns = walked == earlier.rend() ? 0 : ready_ns(*walked);
+  const Nanos until_ns = ready_ns(record);
+  for (std::uint32_t node = 0; node < workload_.nodes; ++node) {
+    for (std::uint64_t id = 1; const Run* run = history_.find(NodeId{node}, OpId{id}); ++id) {
+      if (from_ns <= run->begin_ns && run->begin_ns <= until_ns && was_kept(*run)) return true;
+    }
+  }
+  return false;
 }
 
 // The link of an occasional op beside the path takes the place of the last ops before `queued`.
@@ -213,22 +287,27 @@ std::string ChainJudge::judge_release(const Link& link, const Run& run, const Ru
   return fmt::format("was followed by a wait of {} ns, not {}", waited_ns, link.wait_ns);
 }
 
-std::string ChainJudge::judge_end(std::uint32_t barrier, const Record& record, const Chain& chain,
-                                  const Run& run) const {
+std::string ChainJudge::judge_end(std::uint32_t barrier, const Chain& chain, const Run& run) const {
   const Link& last = chain.links.back();
   if (chain.fold) return last.delayed_by == DelayedBy::folded ? "" : "a fold is not marked";
-  if (chain.continues_in) {
-    return *chain.continues_in < record.generation ? "" : "a chain goes on in a later record";
-  }
   if (last.delayed_by == DelayedBy::start && run.step == 0) return "";
   if (last.delayed_by == DelayedBy::barrier && crossed(last, run) == barrier) return "";
-  // An op that arrives this far ahead waits for a trigger, as the manual says.
-  constexpr std::uint64_t kMostAhead = 4'096;
   if (last.crossed && last.crossed->barrier.name() == workload_.barriers[barrier].name &&
       raw(last.crossed->generation) + kMostAhead <= run.step) {
-    return "";
+    const bool waited = waited_for_trigger(run, barrier, raw(last.crossed->generation));
+    return waited ? "" : "a chain ends at a trigger that its op did not wait for";
   }
   return fmt::format("a chain breaks off after {} links", chain.links.size());
+}
+
+// Whether the run began only after that generation's last arrival, and later than its inputs let
+// it.
+bool ChainJudge::waited_for_trigger(const Run& run, std::uint32_t barrier,
+                                    std::uint64_t generation) const {
+  const std::vector<const Run*> arrivals = history_.arrivals(barrier, generation);
+  return !arrivals.empty() && arrivals[0]->end_ns <= run.begin_ns &&
+         std::ranges::all_of(history_.inputs(run),
+                             [&](const Run* input) { return input->end_ns < run.begin_ns; });
 }
 
 std::optional<std::uint32_t> ChainJudge::crossed(const Link& link, const Run& run) const {

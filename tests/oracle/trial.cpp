@@ -60,7 +60,8 @@ std::string describe(const Record& record) {
 }
 
 Trial::Trial(const Json& workload, const TrialOptions& options)
-    : workload_(parse_workload(workload.dump())),
+    : is_burst_(options.is_burst),
+      workload_(parse_workload(workload.dump())),
       config_(observed(workload_, options, this)),
       history_(workload_),
       wiretap_(workload_.nodes, options.settings.profile),
@@ -91,6 +92,7 @@ void Trial::judge_log(std::uint32_t barrier, Findings& findings) const {
   for (const Record& record : log.records) {
     Complaints complaints;
     chains.judge(barrier, record, {log.records.data(), &record}, complaints);
+    if (is_ordinary(record) && !is_burst_) complaints.emplace_back("its path was not followed");
     judge_ready_last(barrier, record, complaints);
     judge_intervals(barrier, record, complaints, findings);
     judge_waited_on(barrier, record, complaints);

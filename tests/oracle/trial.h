@@ -14,6 +14,7 @@ struct TrialOptions {
   Nanos link_ns = 2 * kMicro;
   RunSettings settings;
   unsigned threads = 1;
+  bool is_burst = false;  // Only then may a generation be saved without its chain.
 };
 
 struct Findings {
@@ -62,6 +63,7 @@ class Trial final : sim::Observer {
   void judge_waited_on(std::uint32_t barrier, const Record& record, Complaints& complaints) const;
   [[nodiscard]] Nanos clock_ns(std::uint32_t node, Nanos true_ns) const;
 
+  bool is_burst_;
   Workload workload_;
   sim::SimulationConfig config_;
   History history_;

@@ -1,4 +1,5 @@
 // An op that becomes slower on all ranks is drift, though its generations have that as a cause.
+#include "query/op_judge.h"
 #include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/step_source.h"
@@ -23,6 +24,64 @@ TEST(Drift, OfAllRanksIsNotAlwaysSlow) {
   EXPECT_EQ(worst["pattern"], "drift");
   EXPECT_NEAR(worst["lost_ns"], 2.4e9, 0.2e9);
   EXPECT_GT(worst["drift_ns"], 1.8e9);
+}
+
+// Its pattern is for tests/e2e/known/test_simulated_figures.py.
+TEST(Drift, TwoSpellsOfAllRanksAreChargedInFull) {
+  using mpi_sim::Verb;
+  mpi_sim::Scenario scenario{.ranks_per_host = 2,
+                             .step = {{Verb::sendrecv, 6 * kMilli}, {Verb::allreduce, 3 * kMilli}},
+                             .steps = 1'200,
+                             .jitter = 0.01};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step) {
+    scenario.marks.insert({2 * step, {step + 1}});
+    if (step - 250 < 100 || step - 1'000 < 100) scenario.common_ns[2 * step + 1] = 8 * kMilli;
+  }
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
+  const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+  EXPECT_NEAR(worst["lost_ns"], 1.6e9, 0.2e9);
+  RecordProperty("pattern", worst["pattern"].get<std::string>());
+}
+
+// The op recovers in the last slice, of which the range has only the start.
+TEST(Drift, OfARangeHasTheTimeThatItsOwnStepsTook) {
+  OpTable table{.op = Label("physics")};
+  std::vector<Span> spans;
+  for (const float run_ns : {5e6F, 5e6F, 15e6F, 15e6F, 7e6F}) {
+    RunSums& sums = table.cells.emplace_back(RunSums{.runs = 40, .work_ns = 40 * run_ns});
+    sums.path_runs = sums.runs;
+    sums.path_ns = sums.work_ns;
+    spans.push_back({Generation{40 * spans.size()}, Generation{40 * spans.size() + 40}});
+  }
+  for (const double last_share : {0.2, 1.0}) {
+    const std::vector<double> shares{0, 0, 1, 1, last_share};
+    Standing standing;
+    judge_op(table, {spans, 0, nullptr, shares}, standing);
+    EXPECT_NEAR(standing.excesses.at(0).late_ns, last_share < 1 ? 15e6 : 7e6, 1e3);
+  }
+}
+
+// From step 100 on, the solver needs five more iterations of 2 ms.
+TEST(Drift, OfASolverIsChargedWhicheverNumbersTheMarksSkip) {
+  using mpi_sim::Verb;
+  for (const std::uint64_t stride : {1, 5, 60}) {
+    mpi_sim::Scenario scenario{
+        .ranks_per_host = 2,
+        .step = {{Verb::sendrecv, 10 * kMilli}, {Verb::allreduce, 2 * kMilli}},
+        .jitter = 0.01};
+    for (std::uint64_t step = 1; step <= 300; ++step) {
+      scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()),
+                             {stride * (step > 10 ? step + 1 : step)}});
+      scenario.order.push_back(0);
+      scenario.order.insert(scenario.order.end(), step > 100 ? 10 : 5, 1);
+    }
+    SimulatedStore store;
+    const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
+    const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+    EXPECT_NEAR(worst["lost_ns"], 2e9, 0.2e9) << stride;
+    EXPECT_NEAR(worst["steps"], 200, 20) << stride;
+  }
 }
 
 }  // namespace

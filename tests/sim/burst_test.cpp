@@ -15,7 +15,8 @@ TEST(Burst, IsSavedWholeAndItsDelaysKeepTheirChains) {
   constexpr std::array kDelayedSteps{20'000U, 39'000U};
   for (const std::uint32_t step : kDelayedSteps)
     workload["delays"].push_back(delay("work", 1, step, 30'000));
-  Trial trial(workload, {.link_ns = 2 * kMilli, .settings = {.buffer_records = 16'384}});
+  Trial trial(workload,
+              {.link_ns = 2 * kMilli, .settings = {.buffer_records = 16'384}, .is_burst = true});
   const Findings findings = trial.finish();
   EXPECT_THAT(findings.complaints, testing::IsEmpty());
   EXPECT_GT(findings.unwalked, 0);
@@ -33,7 +34,8 @@ TEST(Burst, OfMoreDelaysThanPeersCanBeAskedAboutIsSavedWhole) {
   }
   constexpr std::uint64_t kSlowest = 7'001;
   workload["delays"].push_back(delay("work", 1, kSlowest, 100'000));
-  Trial trial(workload, {.link_ns = 10 * kMilli, .settings = {.buffer_records = 4'096}});
+  Trial trial(workload,
+              {.link_ns = 10 * kMilli, .settings = {.buffer_records = 4'096}, .is_burst = true});
   EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
   Nanos charged_ns = 0;
   for (const Record& record : trial.records()) {

@@ -90,7 +90,11 @@ bool is_ordinary_run(const Cause& cause, const Injected& injected, const Trial& 
   if (cause.kind != CauseKind::op || cause.typical_ns != 0 || run == nullptr) return false;
   const WorkloadOp& op = trial.workload().ops[run->op];
   // Beside the path it has the number of the op that queued, and the oracle checks its worker.
-  if (op.name != cause.op.name()) return cause.op.name() != trial.workload().ops[injected.op].name;
+  if (op.name != cause.op.name()) {
+    const auto& ops = trial.workload().ops;
+    const auto beside = std::ranges::find(ops, cause.op.name(), &WorkloadOp::name);
+    return beside != ops.end() && beside->every > 1 && beside->name != ops[injected.op].name;
+  }
   return run->length_ns() <= op.duration_ns + op.jitter_ns;
 }
 

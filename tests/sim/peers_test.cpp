@@ -86,6 +86,46 @@ TEST_P(Peers, AreAskedAgainInTheNextStep) {
   }
 }
 
+TEST_P(Peers, AreAskedAboutARecordThatAPauseHasHeldUp) {
+  for (const bool own_first : {false, true}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 260, "barriers": {"step": "all"}, "ops": [
+      {"name": "work", "us": 5000, "jitter_us": 50, "after": [{"barrier": "step", "lag": 1}],
+       "arrive": "step"}]})");
+    const std::uint64_t own = own_first ? kSettled : kSettled + 10;
+    const std::uint64_t common = own_first ? kSettled + 10 : kSettled;
+    workload["delays"] = {delay("work", 2, own, 40'000), delay("work", 2, common, 500)};
+    delay_all(workload, "work", {0, 3}, common, 40'000);
+    Trial rehearsal(workload);
+    rehearsal.finish();
+    const Nanos arrived_ns = rehearsal.history().arrival(0, kSettled + 10, 2)->end_ns;
+    workload["simulation"]["faults"].push_back(
+        {{"kind", "pause"}, {"node", 2}, {"at_us", arrived_ns / kMicro + 1'000}, {"us", 4e5}});
+    Trial trial(workload);
+    expect_sound(trial);
+    EXPECT_TRUE(has_scope(trial.records().at(own), CauseScope::node, "work"));
+    EXPECT_TRUE(has_scope(trial.records().at(common), CauseScope::all, "work"));
+  }
+}
+
+// Node 2 is the only one still at work when all are stopped.
+TEST_P(Peers, ThatDieAfterAStopOfTheWholeRunLeaveItToNoNode) {
+  Json workload = calm(R"({"nodes": 12, "steps": 260, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 2000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  workload["delays"] = {delay("work", 2, {0, 259}, 20'000)};
+  Trial rehearsal(workload);
+  rehearsal.finish();
+  const Nanos stop_us = rehearsal.history().arrival(0, kSettled, 2)->end_ns / kMicro - 8'000;
+  Json& faults = workload["simulation"]["faults"];
+  for (int node = 0; node < 12; ++node)
+    faults.push_back({{"kind", "pause"}, {"node", node}, {"at_us", stop_us}, {"us", 1.5e6}});
+  faults.push_back({{"kind", "kill"}, {"node", 11}, {"at_us", stop_us + 1'520'000}});
+  Trial trial(workload, {.settings = {.node_timeout_ns = 5 * kSecond}});
+  trial.finish();
+  const Record& record = trial.records().at(kSettled);
+  EXPECT_LT(charged_ns(record, CauseScope::node), 400 * kMilli) << describe(record);
+  EXPECT_GT(charged_ns(record, CauseScope::all), kSecond) << describe(record);
+}
+
 TEST_P(Peers, TellANodesOwnDelayFromACommonOneBeforeItOnItsChain) {
   for (std::uint32_t node = 0; node < 3; ++node) {
     Json workload = calm(R"({"nodes": 6, "steps": 230, "barriers": {"step": "all"}, "ops": [

@@ -55,6 +55,72 @@ TEST(StepJudge, AWaitWithNoKnownCauseIsNotPutOnTheUsualWork) {
   }
 }
 
+using OpsMs = std::vector<std::pair<std::string, Nanos>>;  // The latest first.
+using ChargedMs = std::map<std::string, Nanos>;
+
+// Each op was done sooner on the other ranks.
+Record path_of(const OpsMs& ops, Nanos margin_ms) {
+  Record record{.margin_ns = margin_ms * kMilli, .chains = {Chain{}}};
+  for (const auto& [name, ms] : ops) {
+    Link& link = record.chains[0].links.emplace_back(Link{{}, Label(name), {}, ms * kMilli});
+    link.activity = std::make_shared<const Activity>(Activity{.peers_ns = 0});
+    record.duration_ns += link.duration_ns;
+  }
+  return record;
+}
+
+Record with_delay(Record record, std::size_t link, Nanos delay_ms) {
+  const Link& late = record.chains[0].links[link];
+  record.cause = {.op = late.op,
+                  .duration_ns = late.duration_ns,
+                  .typical_ns = late.duration_ns - delay_ms * kMilli};
+  return record;
+}
+
+// The usual path is 16 ms of dynamics, and then 4 ms of mixing that end at the sum.
+ChargedMs charged_ms(const Record& record, Nanos usual_margin_ms = 0) {
+  UsualStep usual;
+  StepPhase phase{.runs = 1, .duration_ns = 20 * kMilli};
+  StepLeg leg{.runs = 1, .duration_ns = phase.duration_ns};
+  leg.longest =
+      std::make_shared<const Record>(path_of({{"mixing", 4}, {"dynamics", 16}}, usual_margin_ms));
+  for (int step = 0; step < 9; ++step) usual.learn({&phase, 1}, phase.duration_ns, {&leg, 1});
+  if (record.cause) leg.causes = {{*record.cause}};
+  leg.longest_ns = leg.duration_ns = phase.duration_ns = record.duration_ns;
+  leg.longest = std::make_shared<const Record>(record);
+  ChargedMs charged;
+  for (const CauseSum& sum :
+       StepJudge::judge({usual, {&phase, 1}, {&leg, 1}, leg.duration_ns, {}}).causes) {
+    charged[std::string(sum.cause.op.name())] += sum.cause.excess_ns() / kMilli;
+    EXPECT_EQ(sum.cause.runs, 1U);
+  }
+  return charged;
+}
+
+// An MPI call of the output's gives the mixing another name.
+TEST(StepJudge, OneRanksOutputJustBeforeTheSumIsACauseAndTheOpBeforeItIsNone) {
+  for (const Nanos ms : {3, 12}) {
+    EXPECT_EQ(charged_ms(path_of({{"output", ms}, {"mixing 2", 4}, {"dynamics", 16}}, ms)),
+              (ChargedMs{{"output", ms}}));
+  }
+  const Record late = path_of({{"output", 14}, {"mixing 2", 4}, {"dynamics", 16}}, 14);
+  EXPECT_EQ(charged_ms(with_delay(late, 0, 2)), (ChargedMs{{"output", 14}}));
+  // A call has only cut the mixing in two, and something else is slow.
+  EXPECT_EQ(charged_ms(path_of({{"mixing 2", 2}, {"mixing 1", 2}, {"dynamics", 19}}, 3)),
+            ChargedMs());
+}
+
+TEST(StepJudge, PeriodicWorkOfAllIsNotPutOnARankThatBeganItLate) {
+  const OpsMs calm{{"radiation", 12}, {"mixing 2", 4}, {"dynamics", 16}};
+  EXPECT_EQ(charged_ms(path_of(calm, 0)), ChargedMs());
+  EXPECT_EQ(charged_ms(path_of(calm, 10), 10), ChargedMs());
+  const ChargedMs only_the_delay{{"dynamics", 40}};
+  const OpsMs at_the_end{{"radiation", 12}, {"mixing 2", 4}, {"dynamics", 56}};
+  EXPECT_EQ(charged_ms(with_delay(path_of(at_the_end, 40), 2, 40)), only_the_delay);
+  const OpsMs before_the_end{{"mixing 2", 4}, {"radiation", 12}, {"dynamics", 56}};
+  EXPECT_EQ(charged_ms(with_delay(path_of(before_the_end, 0), 2, 40)), only_the_delay);
+}
+
 // Rankings take the pauses from the generations, so the iterations must not hold them too.
 TEST(StepJudge, FurtherIterationsAreChargedWithoutPausesThatEveryIterationHas) {
   const auto solve = [](std::uint32_t runs) {

@@ -93,19 +93,56 @@ TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
 
+// Of twenty logs, whose writer had the list in another order and was never answered.
+Write guessed_spool(const RunInfo& run) {
+  Writer cut_off(run, NodeId{0}, {"a", "b", "c", "a", "b", "c"}, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
+  cut_off.close_all();
+  return cut_off.spool();
+}
+
 TEST(Evidence, LogsThatALaunchersNoteNamesAreOnThreeHosts) {
   const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
   Site site(1, hosts);
-  Writer cut_off(site.run, NodeId{0}, {"a", "b", "c", "a", "b", "c"}, 10);
-  for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
-  cut_off.close_all();
-  Write names = cut_off.spool();
+  Write names = guessed_spool(site.run);
   for (Parcel& parcel : names.parcels) parcel.entries.clear();
   EXPECT_EQ(publish(*site.channel(), {site.run, kJobEnded}, kSecond, names), "");
   site.pass(kSecond);
   const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
   EXPECT_EQ(logs.size(), 20U);
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
+}
+
+TEST(Evidence, GuessedPlacesAreNotKeptWhicheverCollectorsAreAway) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  for (const bool has_note : {false, true}) {
+    for (const unsigned away : {0b1U, 0b10'0000U, 0b11U, 0b1010U, 0b11'1111U}) {
+      SCOPED_TRACE(testing::Message() << has_note << " " << away);
+      Site site(1, hosts);
+      const auto each_away = [&](auto change) {
+        for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
+          if ((away >> slot & 1) != 0) change(site.collectors[slot]);
+        }
+      };
+      const Write spool = guessed_spool(site.run);
+      Write names = spool;
+      for (Parcel& parcel : names.parcels) parcel.entries.clear();
+      each_away([](auto& collector) { collector.die(); });
+      if (has_note) publish(*site.channel(), {site.run, kJobEnded}, kSecond, names);
+      try {
+        recover(*site.channel(), spool);
+      } catch (const Unsure&) {
+        EXPECT_GT(away & (away - 1), 0U) << "one collector is not needed";
+      }
+      each_away([](auto& collector) { collector.start(); });
+      site.pass(3 * kSecond);
+      recover(*site.channel(), spool);
+      site.pass(kSecond);
+      const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
+      EXPECT_EQ(logs.size(), 20U);
+      for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
+    }
+  }
 }
 
 TEST(Evidence, TwoCopiesOnOneOfTwoHostsAreNotSaved) {

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "faulty_disk.h"
+#include "store/collector/archive.h"
 #include "store/collector/rows.h"
 #include "store/collector/sqlite_disk.h"
 
@@ -156,7 +157,28 @@ bool is_data(int file) {
 TEST_F(RepairTest, ABadSectorIsMendedButNoOutageIsTakenForOne) {
   static off_t bad_from = 0;
   static off_t bad_to = 0;
-  SqliteDisk(dir_, Access::write).commit();
+  const auto holding = [&](const fs::path& dir, std::optional<std::uint64_t> generations,
+                           bool marked = false) {
+    fs::create_directory(dir);
+    SqliteDisk disk(dir, Access::write);
+    disk.erase(rows::key(rows::kLog), rows::past(rows::key(rows::kLog)));  // They are no logs.
+    Archive archive(disk);
+    if (generations) {
+      const Generation end{*generations};
+      archive.put(RunFacts{.info = {.id = RunId{77}}});
+      const Log log{.id = {.run = RunId{77}}, .replicas = {Slot{0}, Slot{1}, Slot{2}}};
+      archive.put(Replica{.log = log, .extent = {end}, .packed_to = end});
+    }
+    archive.set_loss_mark(marked);
+    disk.commit();
+    return dir;
+  };
+  holding(dir_, 100);
+  const std::size_t all_rows = readable();
+  const fs::path whole = holding(root_ / "whole", 100);
+  const std::array of_no_use = {root_ / "absent", holding(root_ / "empty", {}),
+                                holding(root_ / "behind", 50),
+                                holding(root_ / "repaired", 100, true)};
   bad_from = static_cast<off_t>(bytes_in(dir_ / "store.db").find("berrya row") / 4096 * 4096);
   faulty_read_hook = [](int file, off_t at) {
     return is_data(file) && bad_from <= at && at < bad_to ? EIO : 0;
@@ -166,17 +188,17 @@ TEST_F(RepairTest, ABadSectorIsMendedButNoOutageIsTakenForOne) {
   EXPECT_FALSE(fs::exists(dir_ / "damaged.db"));
   bad_to = bad_from + 4096;
   const fs::path alike = root_ / "alike";
-  const fs::path whole = root_ / "whole";
   fs::copy(dir_, alike);
-  fs::create_directory(whole);
-  std::ofstream(whole / "store.db") << "too short to reach that sector";
-  EXPECT_THROW(repair_disk(dir_, {alike, root_ / "absent"}), DiskFailure);
-  EXPECT_FALSE(fs::exists(dir_ / "damaged.db"));
+  ASSERT_LE(fs::file_size(whole / "store.db"), bad_from) << "It must not reach that sector";
+  for (const fs::path& other : of_no_use) {
+    EXPECT_THROW(repair_disk(dir_, {alike, other}), DiskFailure) << other;
+    ASSERT_FALSE(fs::exists(dir_ / "damaged.db"));
+  }
   EXPECT_NO_THROW(repair_disk(dir_, {alike, whole}));
   faulty_read_hook = nullptr;
-  EXPECT_EQ(readable("damaged.db"), kRows);
-  EXPECT_LT(readable(), kRows);
-  EXPECT_GE(readable(), kRows - 3);
+  EXPECT_EQ(readable("damaged.db"), all_rows);
+  EXPECT_LT(readable(), all_rows);
+  EXPECT_GE(readable(), all_rows - 3);
 }
 
 // Writes and syncs go on meanwhile, so that a draft can be made.

@@ -14,3 +14,6 @@ else()
 endif()
 lastin_queue(store_sim COMMAND $<TARGET_FILE:store_sim> --seeds ${seeds} KIND unit CORES 1
              SIMULATED)
+# None of those leaves an entry ruined for good.
+lastin_queue(store_sim_ruins COMMAND $<TARGET_FILE:store_sim> --first 548 KIND unit CORES 1
+             SIMULATED)

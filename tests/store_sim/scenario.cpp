@@ -208,23 +208,30 @@ class Scenario {
     const History::Call call = history_.begin(0, log.id);
     const Progress progress = reader.progress(log);
     const bool crashed = crashed_.contains(log.id.run);
+    std::set<Generation> ruins;
     try {
       list(reader, call, log, progress, log.info.first);
     } catch (const Unsure&) {
       // Any other writer has delivered what was ruined again.
-      if (!crashed || faults_.ruined(log.id).empty()) throw;
+      ruins = faults_.ruined(log.id);
+      if (!crashed || ruins.empty()) throw;
       history_.require(faults_.has_three_copies_but_for_ruins(log, progress.end),
                        "all but what was ruined has three copies again");
       Generation from = log.info.first;
-      for (const Generation ruined : faults_.ruined(log.id))
+      for (const Generation ruined : ruins)
         read(reader, call, log, std::exchange(from, ruined + 1), std::min(ruined, progress.end));
-      return list(reader, call, log, progress, from);
+      list(reader, call, log, progress, from);
     }
     history_.require(crashed || (progress.closed && progress.end == facts.triggered),
                      "after recovery every generation is saved or dropped");
     Unreachable unreachable;
-    history_.require(verify(channel, log, unreachable).copies == kReplicas,
-                     "there are three whole copies again");
+    const VerifyResult verified = verify(channel, log, unreachable);
+    history_.require(verified.copies == (ruins.empty() ? kReplicas : 0),
+                     "there are three whole copies again, or none if an entry is ruined");
+    for (const Flaw& flaw : verified.flaws) {
+      history_.require(flaw.kind == Flaw::Kind::damaged && ruins.contains(flaw.at),
+                       "a copy's flaw is what was ruined");
+    }
 
     std::map<Block, Summary> summaries;
     std::uint64_t dropped = 0;
@@ -232,7 +239,10 @@ class Scenario {
       dropped += entry.kind == EntryKind::dropped ? entry.count : 0;
       for (Generation generation = first; generation < entry.end(); ++generation) {
         for (const Block block : {Block::holding(generation, 0), Block::holding(generation, 1)}) {
-          if (block.last() >= progress.end) continue;
+          const auto is_in_it = [&](Generation ruin) {
+            return block.first() <= ruin && ruin <= block.last();
+          };
+          if (block.last() >= progress.end || std::ranges::any_of(ruins, is_in_it)) continue;
           Summary& summary = summaries.try_emplace(block, block).first->second;
           if (entry.kind == EntryKind::batch) summary.add(record_for(log.id, generation));
           if (entry.kind == EntryKind::dropped) summary.add_dropped(generation, generation);

@@ -9,6 +9,7 @@
 
 #include "agent/process/handover.h"
 #include "job/environment.h"
+#include "job/job_holds.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
@@ -261,7 +262,8 @@ std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo,
     own.run.mpi = true;
     own.addresses = std::move(table.addresses);
     take_cores(joined.ranks);  // Which its collectors inherit.
-    collectors->start(table.collectors, own.run.id, own.key, own.settings);
+    collectors->start(table.collectors, own.run.id, own.key, own.settings,
+                      timeline::peer_of_socket(joined.ranks.front().socket.get()).pid);
     joined.lifeline = collectors->take_lifeline();
   } catch (const BadInput& refusal) {
     if (own.self == NodeId{0}) fmt::print(stderr, "lastin: not recording: {}\n", refusal.what());

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <thread>
 
 #include "os/pipe.h"
@@ -26,6 +27,25 @@ bool may_overwrite_changes(const AttachedRank& rank) {
   return segment.arrivals.head() - read > timeline::kMostKeptUnread &&
          segment.changes.at(segment.changes.head() - 1).position >
              read + decltype(segment.arrivals)::kSize;
+}
+
+// Only an agent can keep changes of communicators from being overwritten, so their need ends the
+// pause. Agents that die before they have read come once in each lap of a rank's ring, and only
+// for as long as its spill keeps what they would read.
+void pause_until(LocalTime end, const std::vector<AttachedRank>& ranks) {
+  std::map<const timeline::Segment*, std::uint64_t> written;
+  for (const AttachedRank& rank : ranks) written[rank.segment] = rank.segment->arrivals.head();
+  const auto needs_agent = [&](const AttachedRank& rank) {
+    const timeline::Segment& segment = *rank.segment;
+    const std::uint64_t head = segment.arrivals.head();
+    return head - written[&segment] >= decltype(segment.arrivals)::kSize &&
+           head - segment.arrivals_read < decltype(segment.spill)::Items::kSize &&
+           may_overwrite_changes(rank);
+  };
+  while (raw_now() < end && std::ranges::none_of(ranks, has_ended) &&
+         std::ranges::none_of(ranks, needs_agent)) {
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
 }
 
 // What an agent's signal handler needs.
@@ -146,8 +166,8 @@ void Keeper::on_end(const std::string& how, End end) {
     const LocalTime start_at =
         end == End::killed ? policy_.on_kill(raw_now()) : policy_.on_lack_of_memory(raw_now());
     say_of(self_, how + ", and is started again");
-    while (raw_now() < start_at && std::ranges::none_of(ranks_, has_ended))
-      std::this_thread::sleep_for(kBetweenLooks);
+    pause_until(start_at, ranks_);
+    policy_.on_pause_ended(raw_now());
   } else if (!policy_.on_death(raw_now())) {
     leave(1);
   } else if (policy_.next().duty == Duty::record) {

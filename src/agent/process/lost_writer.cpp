@@ -2,17 +2,33 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 
 #include "job/environment.h"
 #include "os/process_title.h"
 #include "store/log/socket_channel.h"
 #include "store/reader/admin.h"
+#include "store/reader/run_presence.h"
 
 namespace lastin::agent {
 namespace {
 
 // It is a rank's, and launchers wait until that is closed. An agent's output leads nowhere.
 void let_go_of_standard_error() { dup2(STDOUT_FILENO, STDERR_FILENO); }
+
+// Until `lifeline` is readable. No agent may be connected for long, as while a keeper is stopped or
+// waits for memory, and collectors would take the run for dead.
+void vouch_for_run(const Membership& own, const Fd& lifeline) try {
+  RunPresence presence(own.run.id, own.settings.collectors, own.key);
+  // This process may be killed alone, so its end says nothing of the run's.
+  presence.channel.never_close_in_good_order();
+  pollfd watched{lifeline.get(), POLLIN, 0};
+  do {
+    presence.stay_connected();
+  } while (poll(&watched, 1, presence.is_connecting() ? 100 : 1'000) <= 0);
+} catch (const std::exception&) {
+  return;  // The note is still worth leaving.
+}
 
 }  // namespace
 
@@ -34,6 +50,7 @@ LostWriterNote::LostWriterNote(const Membership& own, const Fd& inherited) {
   setsid();  // A rank kills the whole group of an agent that hangs.
   close_all_but({watched.get()});
   let_go_of_standard_error();
+  vouch_for_run(own, watched);
   if (char farewell = 0; read(watched.get(), &farewell, 1) == 0) leave();
   _exit(0);
 }

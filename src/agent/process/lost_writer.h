@@ -13,7 +13,7 @@ inline constexpr const char* kNoteProcessName = "lastin-note";
 class LostWriterNote {
  public:
   // On that agent's keeper, it forks a process that leaves the note if both die before dismiss().
-  // So there must be no other thread yet.
+  // Until then it shows the collectors that the run lives. There must be no other thread yet.
   // A keeper that follows killed ones has `inherited` the lifeline of that process.
   LostWriterNote(const Membership& own, const Fd& inherited);
 

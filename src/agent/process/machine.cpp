@@ -135,7 +135,13 @@ Nanos Machine::own_cpu_ns() {
 
 Symbols& Machine::symbols(const std::string& path) {
   if (const auto known = modules_.find(path); known != modules_.end()) return known->second;
-  if (const auto program = programs_.find(path); program != programs_.end()) {
+  // A path can have two builds, of which the older has the mark. With one, either side may lack it.
+  auto program = programs_.find(path);
+  if (program == programs_.end()) {
+    program = std::ranges::find(programs_, without_deleted_mark(path),
+                                [](const auto& one) { return without_deleted_mark(one.first); });
+  }
+  if (program != programs_.end()) {
     const std::string file = fmt::format("/proc/self/fd/{}", program->second.get());
     return modules_.try_emplace(path, path, file, [] { return false; }).first->second;
   }

@@ -132,10 +132,16 @@ bool is_replaced(pid_t process, const std::string& path) {
   return false;
 }
 
+std::string without_deleted_mark(std::string path) {
+  if (path.ends_with(kDeletedMark)) path.resize(path.size() - kDeletedMark.size());
+  return path;
+}
+
 Program program_of(pid_t process) {
   const std::string link = fmt::format("/proc/{}/exe", process);
   std::error_code unreadable;
-  const std::filesystem::path path = std::filesystem::read_symlink(link, unreadable);
+  const std::filesystem::path path =
+      without_deleted_mark(std::filesystem::read_symlink(link, unreadable));
   const ElfFile elf(link);
   const void* id = nullptr;
   const ssize_t size = elf.get() != nullptr ? dwelf_elf_gnu_build_id(elf.get(), &id) : 0;
@@ -160,10 +166,8 @@ bool refers_to_marks(pid_t process) {
 
 Symbols::Symbols(const std::string& path, const std::string& file,
                  const std::function<bool()>& replaced)
-    : file_name_(std::filesystem::path(path).filename()),
+    : file_name_(without_deleted_mark(std::filesystem::path(path).filename())),
       session_(dwfl_begin(&kCallbacks), dwfl_end) {
-  if (file_name_.ends_with(kDeletedMark))
-    file_name_.resize(file_name_.size() - kDeletedMark.size());
   // Opening anything else could block.
   std::error_code missing;
   if (!std::filesystem::is_regular_file(file, missing)) return;

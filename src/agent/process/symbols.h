@@ -19,6 +19,8 @@ int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, co
 
 // Whether the file that the process has loaded from this path has been deleted or replaced.
 bool is_replaced(pid_t process, const std::string& path);
+// The path that /proc gave for such a file before.
+std::string without_deleted_mark(std::string path);
 
 // Its build is by its build id, or else by its file's name.
 Program program_of(pid_t process);

@@ -57,6 +57,7 @@ ColumnRecorder::ColumnRecorder(BarrierId id, const Group& group, const Placement
 void ColumnRecorder::resume(const LogEnd& end, const std::string& reason) {
   epoch_reason_ = jump_reason_ = reason;
   next_ = raw(end.generation);
+  account_.resume(end.generation);
   previous_ = {end.triggered_ns.value_or(0)};
   previous_lost_ = next_ > 0 && !end.triggered_ns;
 }

@@ -25,7 +25,8 @@ constexpr Nanos kFirstSampleNs = 10 * kMilli;
 constexpr std::size_t kLeastSamplesOfARun = 3;
 
 // Of the wanted traces, one in the function that has most of their time. Null if none is. It is the
-// first past the op's usual length, where a long delay is under way wherever it began.
+// first past the op's usual length, where a long delay is under way wherever it began. But a later
+// sleep is mostly delay too if it is twice as long as all up to there, and then the greater part.
 const Trace* commonest(const std::vector<Trace>& traces, auto wanted) {
   std::map<std::string_view, Nanos> weights_ns;
   for (const Trace& trace : traces) {
@@ -37,6 +38,11 @@ const Trace* commonest(const std::vector<Trace>& traces, auto wanted) {
   const Trace* best = nullptr;
   for (const Trace& trace : traces) {
     if (wanted(trace) && (best == nullptr || merit(trace) > merit(*best))) best = &trace;
+  }
+  for (const Trace& trace : traces) {
+    if (wanted(trace) && trace.function() == best->function() && best->past_usual &&
+        trace.sampled_ns > 2 * best->into_run_ns)
+      best = &trace;
   }
   return best;
 }

@@ -114,6 +114,18 @@ class LaneHistory {
     return found;
   }
 
+  // When the thread last made or awaited such a post, up to that time. Failing that, the time since
+  // which it is known to have made none.
+  [[nodiscard]] RunTime last_post_by(RunTime until, auto matches) const {
+    for (std::uint64_t position = first_after(clock_->ticks_at(until)); position > 0;) {
+      const std::optional<timeline::Entry> entry = at(--position);
+      if (!entry) break;
+      until = std::min(until, clock_->at(entry->ticks));
+      if (entry->group != 0 && matches(entry->post())) break;
+    }
+    return until;
+  }
+
   struct Run {
     RunTime from;
     RunTime to;

@@ -25,6 +25,8 @@ class PathAccount {
   PathAccount(std::uint64_t members, SeldomWork seldom)
       : window_(Generation{}, members), seldom_(seldom) {}
 
+  // Before any batch, in an agent whose predecessor had the earlier generations.
+  void resume(Generation first) { window_.skip_to(first); }
   // Batches come in order, first to inquire() and then to add(). `ops` has one for each place, and
   // `walked` for each walked record.
   void inquire(const RecordColumns& columns, std::span<const OpKind* const> ops,

@@ -224,7 +224,10 @@ bool LikeWork::vote(Peers& peers) const {
   if (!ran_ && !unsure_) return false;
   const auto less = [&](Nanos off_core_ns) {
     if (late) return PeerVote::lost(longest_ns_ - typical_ns() - off_core_ns);
-    return unsure_ ? PeerVote::no_evidence() : PeerVote::on_time();
+    if (unsure_) return PeerVote::no_evidence();
+    // With no typical time, their lengths stand for it. A wait may also come from a head start.
+    const bool tells_length = !question_.typical_ns && number_ > 0 && !by_other_ops_ && kept_ns_;
+    return tells_length ? PeerVote::lost(kept_ns_->first) : PeerVote::on_time();
   };
   Peers::Votes& votes = by_other_ops_                             ? peers.of_other_ops
                         : late && at_once_ns_ < question_.late_ns ? peers.at_other_times

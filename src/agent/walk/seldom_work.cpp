@@ -282,12 +282,12 @@ void SeldomWork::charge(const Inquiry& inquiry, Record& record, PathShares& shar
   const auto is_seldom = [&](const Label& op) {
     return inquiry.answer && is_asked(op) && !answer.regular.contains(op.hash());
   };
+  const auto is_other = [&](const Label& op) { return is_asked(op) && !is_seldom(op); };
   // With one rank, it cannot be told whether all did alike.
   if (answer.sums.runs() + answer.idle_members + answer.idle_others > 1)
-    charge_ops(*inquiry.usual, answer, is_seldom, record, shares);
+    charge_ops(*inquiry.usual, answer, is_seldom, is_other, record, shares);
 
   // Another model's regular ops came late, for a reason that the walk has not found.
-  const auto is_other = [&](const Label& op) { return is_asked(op) && !is_seldom(op); };
   const SeldomShares others(shares, is_other);
   const double left_ns = unexplained_ns(record);
   if (left_ns == 0 || !others.matter_in(left_ns)) return;
@@ -297,7 +297,8 @@ void SeldomWork::charge(const Inquiry& inquiry, Record& record, PathShares& shar
 }
 
 void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
-                            const std::function<bool(const Label&)>& is_seldom, Record& record,
+                            const std::function<bool(const Label&)>& is_seldom,
+                            const std::function<bool(const Label&)>& is_other, Record& record,
                             PathShares& shares) const {
   const double left_ns = unexplained_ns(record);
   SeldomShares seldom(shares, is_seldom);
@@ -316,13 +317,19 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   find_sites(ops, ranks_);
   Rank& member = ranks_.find(group_->local.front());
   const double moved_ns = take_off_usual_work(ops, usual, shares, member, clock_);
-  const double whole_ns = std::min(left_ns, seldom.path_ns + waited_ns - moved_ns);
+  const double within_ns = std::min(left_ns, seldom.path_ns + waited_ns - moved_ns);
+  // What another model did of it before the generation began has put off its regular ops.
+  const double others_ns =
+      group_->members.contains(busiest.rank) ? 0 : SeldomShares(shares, is_other).path_ns;
+  const double before_ns = std::clamp(std::min(most_ns, left_ns) - within_ns, 0.0, others_ns);
+  const double whole_ns = within_ns + before_ns;
   // The usual op's time is only a median.
   if (moved_ns > 0 && whole_ns < std::max<double>(kLeastSeldomNs, moved_ns / 10)) return;
-  const double scale = whole_ns / (seldom.path_ns + waited_ns);
+  const double scale = within_ns / (seldom.path_ns + waited_ns);
   const Blamed parts = split_excess(
       {.excess_ns = busiest.sum_ns, .peers = answer.peers(group_->members.contains(busiest.rank))});
-  double own_ns = std::min(scale * static_cast<double>(parts.own_ns), whole_ns);
+  const double charged_part = before_ns > 0 ? whole_ns / most_ns : scale;
+  double own_ns = std::min(charged_part * static_cast<double>(parts.own_ns), whole_ns);
   // The ranks' times are estimates from their latest few runs.
   if (own_ns < std::max(whole_ns / 20, static_cast<double>(parts.common_ns) / 2)) own_ns = 0;
 
@@ -332,6 +339,10 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   }
   take_from(shares, scale, [&](const PathShare& share) { return is_seldom(share.op); });
   if (waited_ns > 0) take_from(shares, scale * waited_ns / nameless_ns, is_nameless_wait);
+  if (before_ns > 0) {
+    take_from(shares, before_ns / others_ns,
+              [&](const PathShare& share) { return is_other(share.op); });
+  }
   const Label label = common_label(ops, functions_on(usual, member));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const SeldomAnswer::Work& work, double time_ns) {
@@ -356,7 +367,7 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
     insert_cause(record, std::move(cause));
   };
   add(CauseScope::node, busiest, own_ns);
-  add(CauseScope::all, seldom.busiest, whole_ns - own_ns);
+  add(CauseScope::all, before_ns > 0 ? busiest : seldom.busiest, whole_ns - own_ns);
   for (Link& link : chain.links) {
     if (link.unusual || !ops.contains(link.op.hash())) continue;
     link.unusual = true;

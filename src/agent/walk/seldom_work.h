@@ -55,7 +55,8 @@ class SeldomWork {
 
  private:
   void charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
-                  const std::function<bool(const Label&)>& is_seldom, Record& record,
+                  const std::function<bool(const Label&)>& is_seldom,
+                  const std::function<bool(const Label&)>& is_other, Record& record,
                   PathShares& shares) const;
 
   Ranks& ranks_;

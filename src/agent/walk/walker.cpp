@@ -89,6 +89,22 @@ PathKind kind_of_call(const Stretch& call) {
   return of_all ? PathKind::barrier : PathKind::message;
 }
 
+// When a rank that waits for `other` in that call could last have done so, before this generation.
+// Whatever `other` had lost by then has had its effect.
+RunTime previous_coupling(Rank& rank, const LaneHistory& lane, const Stretch& call, NodeId other,
+                          RunTime since) {
+  const bool waits_to_send =
+      std::ranges::count(call.awaited, Action::send, &timeline::Post::action) > 0;
+  return lane.last_post_by(std::min(since, call.from), [&](const timeline::Post& post) {
+    const bool message =
+        post.action == Action::receive || (post.action == Action::send && waits_to_send);
+    const std::uint32_t peer = timeline::peer_of(post.key);
+    if (message && peer != timeline::kAnyPeer) return NodeId{peer} == other;
+    return (message || post.action == Action::collective) &&
+           rank.group(post.group).members.contains(other);
+  });
+}
+
 }  // namespace
 
 bool Walk::may_ask_about(Nanos excess_ns) const {
@@ -264,7 +280,8 @@ bool Walker::step(Wait& wait) {
   if (stretch != nullptr && stretch->from <= walk.since && !walk.members.empty() &&
       !walk.members.contains(walk.rank) && !walk.path.reaches_back() && !walk.path.empty()) {
     walk.path.end_generation_in(stretch->to - walk.since);
-    walk.since = walk.origin.earliest;
+    const bool place_is_new = walk.origin.earliest == RunTime{};
+    walk.since = place_is_new ? walk.coupled : std::min(walk.coupled, walk.origin.earliest);
   }
   if (stretch == nullptr || stretch->to <= walk.since) {
     walk.reached_start = stretch == nullptr && whole;
@@ -591,6 +608,8 @@ void Walker::end_wait(Wait& wait, const Answer::Pause* pause) {
   walk.path.released_by(crossed ? DelayedBy::barrier : DelayedBy::message, crossed);
   walk.waited_for_ns = std::max(walk.waited_for_ns, waited_ns);
   walk.followed.add(walk.rank, walk.lane, call.from);
+  if (walk.members.contains(walk.rank) && !walk.members.contains(wait.lead->rank))
+    walk.coupled = previous_coupling(rank, lane, call, wait.lead->rank, walk.since);
   walk.rank = wait.lead->rank;
   walk.lane = wait.lead->lane;
   walk.cursor = wait.lead->cursor;
@@ -636,6 +655,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   encode(walk.origin.earliest, out);
   out.varint(walk.origin.hosts);
   walk.members.encode(out);
+  encode(walk.coupled, out);
   out.varint(walk.owed_ns);
   out.varint(walk.spare_ns);
   for (const bool flag :
@@ -673,6 +693,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
                  length(), decode_run_time(in)};
   walk.origin.hosts = word();
   walk.members = NodeSet::decode(in);
+  walk.coupled = decode_run_time(in);
   walk.owed_ns = length();
   walk.spare_ns = length();
   for (bool* flag :

@@ -51,10 +51,11 @@ struct Walk {
     std::uint32_t hosts = 0;  // Those that its barrier has ranks on.
     bool early = false;       // There is no usual time yet, so `slow_ns` is at most a bound.
   } origin;
-  // These two are of a second walk. With the barrier's members, it goes further back until it meets
-  // one.
+  // These three are of a second walk. With the barrier's members, it goes further back until it
+  // meets one, or has passed both `earliest` and the previous coupling.
   bool stays = false;
   NodeSet members;
+  RunTime coupled;  // Of the member that it left last, with the rank that it went to.
   // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
   Nanos owed_ns = 0;
   // Of the delays before the previous trigger, what was more than its generation could be charged.

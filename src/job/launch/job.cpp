@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "job/job_holds.h"
 #include "job/launch/aside.h"
 #include "job/launch/job_dir.h"
 #include "job/launch/launcher_options.h"
@@ -19,6 +20,8 @@ namespace {
 
 constexpr int kRenewalCheckMs = 60'000;
 constexpr int kRestartCheckMs = 100;
+// For agents and nodes that are on their way out.
+constexpr std::chrono::seconds kPatienceWithHolders{10};
 constexpr Patience kPatienceWhenKilled{std::chrono::seconds(1), std::chrono::seconds(1)};
 
 // The store is the one folder that all hosts of an MPI job must share. Null if none can be written.
@@ -58,18 +61,22 @@ std::string given_among(const Variables& settings) {
 
 // Gives the job's last run and whether the store took its note, or "" if there was none.
 std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termination& ending) {
-  const bool goes_on = !await_job_holders(job_dir) && ending.status == 0;
+  const Deadline gone_by = std::chrono::steady_clock::now() + kPatienceWithHolders;
+  const bool has_agents = !await_job_holders(job_dir, gone_by);
   const std::vector<PublishedRun> runs = published_runs(job_dir);
   bool answered = true;
   for (const PublishedRun& run : runs) {
     // A script may have moved or removed it, and a note would leave an empty run in its place.
     if (run.has_own_folder && !JobFolder::of(setup.settings().store, run.info.id).exists())
       continue;
-    // It was started in the background, and its collectors do not end with this process.
-    if (goes_on && &run == &runs.back() && (run.has_own_folder || setup.has_standing_collectors()))
-      continue;
     // A script's earlier programs are not to blame for its status.
     const bool failed = ending.status != 0 && &run == &runs.back();
+    // It was started in the background, and its collectors do not end with this process.
+    if (!failed && (run.has_own_folder || setup.has_standing_collectors()) &&
+        ((has_agents && &run == &runs.back()) ||
+         !await_run_holders(job_dir, run.info.id, gone_by))) {
+      continue;
+    }
     const std::string how = ending.how + (run.first_ends.empty() ? "" : "; " + run.first_ends);
     answered = setup.leave_note(run.info, failed ? how : kJobEnded,
                                 logs_in_spool_files(job_dir, run.info.id));

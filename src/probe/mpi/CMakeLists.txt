@@ -86,8 +86,9 @@ endforeach()
 
 if(probes)
   add_library(lastin-mpi MODULE preload/loaded_object.cpp preload/mapped_files.cpp
-                                preload/open_mpi_lists.cpp
+                                preload/last_exit_handler.cpp preload/open_mpi_lists.cpp
                                 preload/preload.cpp preload/srun_exports.cpp preload/signal_stacks.cpp preload/stubs.cpp)
   runs_in_programs(lastin-mpi)
+  target_link_options(lastin-mpi PRIVATE LINKER:-z,nodelete) # It has an exit handler.
   add_dependencies(lastin-mpi lastin-agent ${probes})
 endif()

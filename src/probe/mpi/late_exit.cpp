@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/start.h"
+#include "probe/mpi/preload/last_exit_handler.h"
 #include "probe/watch/own_threads.h"
 
 namespace lastin::mpi {
@@ -49,9 +50,8 @@ bool halt_other_threads() {
   return true;
 }
 
-// A handler that is added while the destructors run comes after them.
 void wait_at_end_of_exit(void (*wait)(int status)) {
-  on_exit(
+  lastin_run_last_at_exit(
       [](int status, void* given) {
         fcloseall();  // As exit() would next.
         const SignalsBlocked for_good;

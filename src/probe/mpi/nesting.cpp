@@ -44,4 +44,15 @@ Nesting::Kind Nesting::of(const std::uintptr_t* inner, const std::uintptr_t* out
   return Kind::library;
 }
 
+bool is_in_signal_handler() {
+  int interrupted = 0;
+  _Unwind_Backtrace(
+      [](_Unwind_Context* frame, void* state) {
+        _Unwind_GetIPInfo(frame, static_cast<int*>(state));
+        return *static_cast<int*>(state) != 0 ? _URC_NORMAL_STOP : _URC_NO_REASON;
+      },
+      &interrupted);
+  return interrupted != 0;
+}
+
 }  // namespace lastin::mpi

@@ -21,4 +21,7 @@ class Nesting {
   std::array<std::uint64_t, 512> librarys_{};  // Hashes of calls, each in the place that it gives.
 };
 
+// Whether the calling thread is in a signal's handler. It unwinds.
+bool is_in_signal_handler();
+
 }  // namespace lastin::mpi

@@ -305,7 +305,11 @@ void before_finalize() {
   if (stage != Stage::joined) return;
   stage = Stage::finalizing;
   if (process.recording) note_entering_finalize();
-  if (process.segment != nullptr) process.segment->finalizing = 1;
+  const Thread* const thread = Thread::of_caller();
+  // A call that an error handler has left by a throw or a jump seems to be under way too.
+  const bool in_call = thread != nullptr && thread->in_callback() && is_in_signal_handler();
+  if (process.segment != nullptr)
+    process.segment->finalizing = in_call ? timeline::kFinalizingInCall : 1;
   take_worlds_delete_result();
   meetings.announce();
 }

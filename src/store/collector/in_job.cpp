@@ -64,12 +64,10 @@ class LastFailure {
 
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended,
-                                LastFailure& failure) {
+                                LastFailure& failure, const JobProcesses& processes) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   Fd lock;
-  const JobProcesses processes{ProcessMark::of(getpid()),
-                               ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN))};
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -146,12 +144,16 @@ void run_in_job(DaemonConfig config) {
   fork_under_warden();
 
   const JobFolder folder{config.dir};
+  // JobCollectors::start() has made the holders of the lifeline the owners of two pipes.
+  const JobProcesses processes{ProcessMark::of(getpid()),
+                               ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN)),
+                               ProcessMark::of(fcntl(STDOUT_FILENO, F_GETOWN))};
   Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));
   const Waker ended;
   LastFailure failure;
   const std::jthread watcher([&](const std::stop_token& stop) {
     const std::stop_callback wake(stop, [&] { ended.wake(); });
-    show_status_until_released(daemon, folder, ended, failure);
+    show_status_until_released(daemon, folder, ended, failure, processes);
   });
   serve_through_failures(daemon, folder, failure);
 }

@@ -8,6 +8,7 @@
 
 #include "os/small_file.h"
 #include "store/collector/archive.h"
+#include "store/collector/disk_snapshot.h"
 #include "store/collector/sqlite_disk.h"
 
 namespace lastin {
@@ -74,8 +75,31 @@ void write_reheaded_copy(const fs::path& dir) {
   if (fs::exists(log)) fs::copy_file(log, fs::path(copy) += "-wal");
 }
 
-bool reads_whole(const fs::path& dir) try {
-  return find_bad_sectors(dir / kDataFile).empty();
+// A log's loose rows are not asked for, since the last of them may never have been saved.
+bool holds_the_logs_of(Archive draft, Archive other) {
+  const auto holds = [&](LogId log, Generation end) {
+    return std::ranges::any_of(other.runs(log.run).items, &RunFacts::deleted) ||
+           std::ranges::any_of(other.replica(log).items,
+                               [&](const Replica& copy) { return copy.extent.end >= end; });
+  };
+  return !other.has_loss_mark() && !other.runs().items.empty() &&
+         std::ranges::all_of(draft.spare_logs(),
+                             [&](const Log& log) {
+                               return !draft.replica(log.id).items.empty() ||
+                                      holds(log.id, Generation{});
+                             }) &&
+         std::ranges::all_of(draft.replicas().items, [&](const Replica& own) {
+           return own.packed_to == own.log.info.first || holds(own.log.id, own.packed_to);
+         });
+}
+
+// Whether the neighbour in `dir` can give back the rows that the draft lacks.
+bool can_refill(Disk& draft, const fs::path& dir) try {
+  bool holds = false;
+  if (find_bad_sectors(dir / kDataFile).empty())
+    DiskSnapshot(dir).read(
+        [&](Disk& disk) { holds = holds_the_logs_of(Archive(draft), Archive(disk)); });
+  return holds;
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -94,8 +118,9 @@ void write_draft(const fs::path& dir, const std::vector<fs::path>& neighbours) {
   const bool left_out_unread = damaged && damaged->left_out_unread();
   damaged.reset();
   // Before the second look, so that an outage which has just ended fails that.
-  if (left_out_unread && !neighbours.empty() && std::ranges::none_of(neighbours, reads_whole))
-    throw DiskFailure("all of the store's files give read errors");
+  if (left_out_unread && !neighbours.empty() &&
+      std::ranges::none_of(neighbours, [&](const fs::path& its) { return can_refill(draft, its); }))
+    throw DiskFailure("no other file of the store reads whole and has the rows that give errors");
   if (left_out_unread && (bad_sectors.empty() || bad_sectors != find_bad_sectors(dir / kDataFile)))
     throw DiskFailure(
         fmt::format("{} gives read errors that come and go", (dir / kDataFile).string()));

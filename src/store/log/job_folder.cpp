@@ -49,6 +49,7 @@ constexpr std::string_view kFootprint = "size";
 constexpr Nanos kMostClockError = 300 * kSecond;
 constexpr std::string_view kWhereabouts = "whereabouts";
 constexpr std::string_view kProcesses = "processes";
+constexpr std::string_view kHeir = "heir";
 // Past the file's content, which some file systems would refuse to others.
 constexpr off_t kLockedByte = 1 << 30;
 
@@ -126,6 +127,7 @@ void show(const fs::path& dir, const Shown& shown) {
   out.text(with_checksum(kStatus, content.view()));
   out.text(with_checksum(kWhereabouts, codec::encode(shown.whereabouts)));
   out.text(with_checksum(kProcesses, codec::encode(shown.processes)));
+  out.text(with_checksum(kHeir, codec::encode(shown.processes.heir)));
   const Fd file = open_to_write(dir / file_of(shown.inspection.state.slot, kStatus));
   // If this fails, readers say that the collector has stopped.
   [[maybe_unused]] const ssize_t written = write(file.get(), out.view().data(), out.size());
@@ -199,9 +201,11 @@ std::optional<Shown> shown_in(const fs::path& file) {
     try {
       ByteReader whole(*stored);
       ByteReader in(without_checksum(kStatus, whole.text()).value_or(""));
-      return Shown{in.fixed<Nanos>(), decode_reply(in.rest()),
-                   next_part<Whereabouts>(whole, kWhereabouts),
-                   next_part<JobProcesses>(whole, kProcesses)};
+      Shown shown{in.fixed<Nanos>(), decode_reply(in.rest()),
+                  next_part<Whereabouts>(whole, kWhereabouts),
+                  next_part<JobProcesses>(whole, kProcesses)};
+      shown.processes.heir = next_part<ProcessMark>(whole, kHeir);
+      return shown;
     } catch (const Malformed&) {
       continue;
     }
@@ -362,6 +366,11 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
+Fate JobProcesses::fate_of_holders() const {
+  const Fate first = starter.fate();
+  return first == Fate::gone && heir.pid != 0 ? heir.fate() : first;
+}
+
 void JobFolder::show_status(const Reply& inspection, const Fd& lock,
                             const JobProcesses& processes) const {
   show(dir, {unix_now_ns(), inspection, whereabouts_of(lock), processes});
@@ -443,7 +452,7 @@ bool JobFolder::is_deserted() const {
     const fs::path file = dir / file_of(slot, kStatus);
     if (const std::optional<Shown> shown = shown_in(file)) {
       return !is_fresh(*this, slot, *shown) && fate_of_collector(file, *shown) == Fate::gone &&
-             shown->processes.starter.fate() == Fate::gone;
+             shown->processes.fate_of_holders() == Fate::gone;
     }
     const std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
     return last && last->at_unix_ns == 0 &&
@@ -469,7 +478,7 @@ Fate JobFolder::fate() const {
       continue;
     }
     const Fate collector = fate_of_collector(file, *shown);
-    if (collector == Fate::alive || shown->processes.starter.fate() == Fate::alive)
+    if (collector == Fate::alive || shown->processes.fate_of_holders() == Fate::alive)
       return Fate::alive;
     (collector == Fate::gone ? sign_of_end : out_of_sight) = true;
   }

@@ -41,6 +41,9 @@ struct Footprint {
 struct JobProcesses {
   ProcessMark collector;
   ProcessMark starter;  // The launcher, agent or node that holds its lifeline.
+  ProcessMark heir{};   // A rank that holds it too, and replaces a killed starter. Else no pid.
+  // Of whichever lasts longer.
+  [[nodiscard]] Fate fate_of_holders() const;
 };
 
 struct JobFolder {

@@ -38,34 +38,36 @@ struct LateWriter {
   [[nodiscard]] LocalTime due() const { return std::max(writer.due(), channel.now() + kMilli); }
 };
 
+// Then its log has been stored.
+bool continues(const Parcel& parcel) {
+  return !parcel.entries.empty() && parcel.entries[0].first > parcel.log.info.first;
+}
+
 // Before anything is written, or the run would be left open there.
 void refuse_wrong_store(Channel& channel, const Write& spool) {
-  const auto continues = [](const Parcel& parcel) {
-    return !parcel.entries.empty() && parcel.entries[0].first > parcel.log.info.first;
-  };
   if (std::ranges::none_of(spool.parcels, continues)) return;
   const Catalogue catalogue = read_catalogue(channel, spool.runs[0].info.id);
   if (catalogue.runs.empty() && catalogue.doubt.empty()) throw wrong_store(spool.runs[0].info);
 }
 
-// A writer that no collector has answered has had to guess which slots share a host.
+// A writer that no collector has answered has had to guess which slots share a host. It has
+// sent no log that it placed so, and any one collector knows better. Throws Unsure if none answers.
 Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
   if (channel.slots() == kReplicas || spool.parcels.empty()) return spool;
   Poll poll(channel, List{spool.runs[0].info.id}, all_slots(channel.slots()));
+  const auto answered = [](const Poll::Voter& voter) { return voter.reply.has_value(); };
   // In a list of another order, a collector's first answer only shows its place.
-  poll.within(limit_ns, [&] {
-    return std::ranges::all_of(poll.voters(), [](auto& one) { return one.reply.has_value(); });
-  });
+  poll.within(limit_ns, [&] { return std::ranges::all_of(poll.voters(), answered); });
+  if (!poll.within(limit_ns, [&] { return std::ranges::any_of(poll.voters(), answered); }))
+    throw Unsure(poll.doubt("where the run's records belong"));
   const Catalogue catalogue = catalogue_so_far(poll);
-  const auto sure = [](const Poll::Voter& voter) {
-    return voter.reply && voter.reply->problem.empty();
-  };
+  const std::vector<std::string>& hosts =
+      std::ranges::find_if(poll.voters(), answered)->reply->state.slot_hosts;
   for (Parcel& parcel : spool.parcels) {
     if (const auto known = catalogue.logs.find(parcel.log.id); known != catalogue.logs.end()) {
       parcel.log.replicas = known->second.log().replicas;
-    } else if (std::ranges::all_of(poll.voters(), sure)) {
-      const std::vector<std::string>& hosts = poll.voters()[0].reply->state.slot_hosts;
-      if (is_placed_badly(parcel.log, hosts)) parcel.log.replicas = place(parcel.log.id, hosts);
+    } else if (!continues(parcel) && is_placed_badly(parcel.log, hosts)) {
+      parcel.log.replicas = place(parcel.log.id, hosts);
     }
   }
   return spool;
@@ -76,8 +78,12 @@ Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write,
                     const std::function<bool(Slot)>& awaited) {
   write.runs = {run};
-  Poll poll(channel, with_true_places(channel, std::move(write), limit_ns),
-            all_slots(channel.slots()));
+  try {
+    write = with_true_places(channel, std::move(write), limit_ns);
+  } catch (const Unsure& doubt) {
+    return doubt.what();
+  }
+  Poll poll(channel, std::move(write), all_slots(channel.slots()));
   const auto has_it = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
   };

@@ -9,6 +9,7 @@
 #include "store/collector/local_collectors.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
+#include "store/reader/run_presence.h"
 #include "store/reader/store_channel.h"
 #include "store/writer/spool_file.h"
 
@@ -66,30 +67,6 @@ bool has_suspended_collectors(const StoreFolder& folder) {
 }
 
 }  // namespace
-
-// A launcher's connections show that its run is not over.
-struct RunPresence {
-  RunPresence(RunId run, const std::vector<std::string>& collectors, const std::string& key)
-      : heartbeat{run, kLauncher}, channel(collectors, key) {}
-
-  void stay_connected() {
-    channel.wait({});
-    if (channel.now() < connect_at) return;
-    connect_at = channel.now() + kSecond;
-    for (const Slot slot : all_slots(channel.slots())) {
-      if (channel.busy(slot) || channel.keep_if_open(slot)) continue;
-      channel.send(slot, Write{.heartbeat = heartbeat});
-    }
-  }
-  [[nodiscard]] bool is_connecting() const {
-    return std::ranges::any_of(all_slots(channel.slots()),
-                               [&](Slot slot) { return channel.busy(slot); });
-  }
-
-  Heartbeat heartbeat;
-  SocketChannel channel;
-  LocalTime connect_at;
-};
 
 Reader::Connect connect_to(const StoreAddress& address) {
   if (!address.collectors.empty()) {

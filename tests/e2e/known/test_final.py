@@ -20,6 +20,21 @@ def test_an_agents_absence_adds_no_cause():
     check("single/restart/causes", 4000816)
 
 
+@known_issue("restart-splits-seldom-work")
+def test_a_restart_leaves_an_op_its_cost():
+    check("single/restart/top", 5002000)
+
+
+@known_issue("undelivered-totals-add-work")
+def test_records_that_await_recover_add_nothing_to_a_ranks_work():
+    check("single/undelivered/profile", 5001832)
+
+
+@known_issue("cut-changes-the-component")
+def test_a_silent_host_leaves_named_steps_with_the_same_component():
+    check("coupled/silent-peer/steps", 5001428)
+
+
 @known_issue("pause-charges-namesake-ops")
 def test_a_pause_charges_no_healthy_rank():
     check("single/pause/top", 5001088)

@@ -21,3 +21,14 @@ def test_a_sender_to_a_hub_that_is_slow_from_the_start_is_named(lastin, model):
     named = links(lastin, 2)
     with promised():
         assert any("n3" in row["hosts"] for row in named)
+
+
+@known_issue("background-transpose-blames-a-link")
+def test_halos_that_queue_behind_a_transpose_make_no_link_slow(lastin, model):
+    hosts = Cluster(lastin, 3)
+    for host in range(3):  # The slowest network that counts as healthy.
+        throttle(hosts[host], "1gbit")
+    hosts.start(model("background_transpose")).finish()
+    named = links(lastin, 0.02)
+    with promised():
+        assert named == []

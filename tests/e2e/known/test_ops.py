@@ -1,7 +1,21 @@
 """Open bugs in which, under MPI, a healthy op, state or file is named."""
 
-from known_issues import known_issue, promised
+import os
+import sys
+
+from bench.mpi import jobs, truth
+from known_issues import CONTROL, known_issue, promised
 from model_jobs import charged, model, own_cache, record, ring, steps  # noqa: F401
+from mpi_programs import build, mpirun  # noqa: F401
+
+HOG_IN_BURSTS = """
+import time
+while True:
+    end = time.monotonic() + 0.002
+    while time.monotonic() < end:
+        pass
+    time.sleep(0.005)
+"""
 
 
 @known_issue("shared-core-loop-reads-unknown")
@@ -22,3 +36,17 @@ def test_a_delay_is_a_cause_where_ranks_often_lose_their_cores(lastin, model):
              if (cause["kind"], cause["node"]) == ("op", 2) and cause["excess_ns"] > 10e6]
     with promised():
         assert len(named) >= 4  # Of 8. Others are hidden behind a rank that lost more.
+
+
+@known_issue("lost-cores-hide-a-full-queues-delay")
+def test_a_delay_behind_a_full_send_queue_is_named_where_ranks_lose_their_cores(lastin, build):
+    for core in [] if CONTROL else sorted(os.sched_getaffinity(0))[:8]:
+        lastin.spawn("taskset", "-c", core, sys.executable, "-c", HOG_IN_BURSTS)
+    witness = lastin.folder / "witness"
+    lastin.run("mpi", "--", *mpirun(jobs.MPICH, 2, build(jobs.MPICH, "delays.c"), "full_queue",
+                                    truth.steps_for(500), witness))
+    records = lastin.json("list", "world")
+    kinds = [(records[step.generation].get("cause") or {}).get("kind")
+             for step in truth.delayed_steps(witness, (0, 0)) if step.delay_is_the_answer]
+    with promised():
+        assert "unknown" not in kinds

@@ -1,15 +1,6 @@
 """Open bugs of lastin's own runtime."""
 
 from known_issues import known_issue, promised
-from live_run import SAMPLE_NODE
-
-
-def test_a_burst_is_accounted_for(lastin):
-    """Whether collectors keep up depends on the machine. tests/sim/burst_test.cpp has the rest."""
-    lastin.run("run", "-n", 4, "--", SAMPLE_NODE.with_name("burst"))
-    [barrier] = lastin.json("barriers")
-    assert barrier["state"] == "ended" and barrier["saved"] > 0
-    assert barrier["saved"] + barrier["dropped"] == 300_000
 
 
 @known_issue("delays-lost-among-workers")

@@ -62,18 +62,11 @@ def test_a_nodes_work_in_a_range_holds_no_hidden_delay_from_before_it(lastin):
         assert charged(nodes, "work_ns", node=3) < 1.25 * 40e6
 
 
-@known_issue("regress-early-walk-recharges-old-delays")
-def test_no_old_delay_is_charged_again_after_a_restart(tmp_path):
-    wrong = int(figures_of(tmp_path, "agent_test", "Recovery.FewOldDelays*", 1)["wrong"])
+@known_issue("early-coupled-output-is-not-named")
+def test_another_components_early_output_is_named(tmp_path):
+    named_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.Early*", 1)["named_ms"])
     with promised():
-        assert wrong == 0
-
-
-@known_issue("regress-coupled-output-partly-unknown")
-def test_no_part_of_a_wait_for_another_components_output_is_unknown(tmp_path):
-    unknown_ms = int(figures_of(tmp_path, "agent_test", "CoupledOutput.*", 1)["unknown_ms"])
-    with promised():
-        assert unknown_ms == 0
+        assert named_ms > 75  # Of 100.
 
 
 @known_issue("pause-of-two-nodes-adds-standing-excess")
@@ -92,3 +85,25 @@ def test_a_pause_of_two_nodes_is_charged_once(lastin):
     top = lastin.json("top", "--by", "op")
     with promised():
         assert charged(top) < 1.15 * 1.066e9
+
+
+@known_issue("late-witness-misses-the-suspension")
+def test_a_cut_as_a_suspended_run_resumes_puts_the_suspension_on_no_node(lastin):
+    faults = [{"kind": "pause", "node": node, "at_us": 2e6, "us": 1e6} for node in range(12)]
+    if not CONTROL:
+        faults.append({"kind": "cut", "node": 11, "at_us": 2e6, "us": 2.5e6})
+    workload = lockstep(12, 150, us=2000,
+                        delays=[{"op": "work", "node": 2, "step": [0, 149], "us": 20_000}])
+    record(lastin, "a", {**workload, "simulation": {"nodes_per_host": 3, "faults": faults}},
+           "--simulate")
+    most_ns = max(charged(step["causes"], "excess_ns", kind="op", scope="node")
+                  for step in lastin.json("list", "step"))
+    with promised():
+        assert most_ns < 0.5e9
+
+
+@known_issue("two-spells-of-all-read-always-slow")
+def test_two_spells_of_all_ranks_are_recurring(tmp_path):
+    figures = figures_of(tmp_path, "query_test", "Drift.TwoSpells*", 1)
+    with promised():
+        assert figures["pattern"] == "recurring"

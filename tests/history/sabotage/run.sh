@@ -17,7 +17,7 @@ cmake --preset release >/dev/null
 mkdir -p build/sabotage
 targets=(lastin_cli lastin-agent lastin-mpi lastin-for-openmpi lastin-for-mpich history_witness
   history_guest history_lossy_disk faulty_disk lastin-regions channel fill_night ocean placed_ends
-  sample_node shared_fs fill_stalled)
+  sample_node burst shared_fs fill_stalled)
 named() { sed -n "s/^$1: //p" "$patch"; }
 # A test that fails so would have failed without the patch too.
 busy_machine='trials are void|free some cores|the machine stalls too much'

@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "probe/mpi/preload/abi.h"
+#include "probe/mpi/preload/last_exit_handler.h"
 #include "probe/mpi/preload/loaded_object.h"
 #include "probe/mpi/preload/signal_stacks.h"
 #include "probe/mpi/preload/slots.h"
@@ -165,6 +166,7 @@ bool is_mpi_library(const LoadedObject& object) {
 // A program may open a library only to look at it, and close it again. So until MPI is started, the
 // library is whichever was loaded first of those that are there.
 [[gnu::constructor]] void look_for_library() {
+  keep_last_place_at_exit();
   if (started || redirect_error != 0) return;
   const std::optional<LoadedObject> found = LoadedObject::find(is_mpi_library);
   // Its calls lead elsewhere already: here, or to another install's copy, which then does the work.
