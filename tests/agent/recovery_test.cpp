@@ -303,6 +303,62 @@ TEST(Recovery, ACutOrAPauseThatOutlastsTheNodeTimeoutCostsNothing) {
   }
 }
 
+// Rank 0's agent is stopped early and replaced at the end. Rank 3 is late in every seventh step. It
+// also waits most often, so its marks of the older steps have been overwritten, but not the
+// others'.
+Ledger::Log sums_after_a_long_stop(Verb exchange, bool remade) {
+  constexpr std::uint32_t kExchanges = 200;
+  constexpr std::uint32_t kSums = 14;
+  Scenario scenario{.ranks = 4, .splits = {{1}}, .steps = 200};
+  scenario.sleeps_in_waits = true;
+  (remade ? scenario.step : scenario.prologue).push_back({Verb::split, kMicro, 1});
+  const auto work = static_cast<std::uint32_t>(scenario.step.size());
+  scenario.step.push_back({exchange, 10 * kMilli});
+  scenario.step.resize(work + kExchanges, {exchange, kMicro});
+  scenario.step.resize(work + kExchanges + kSums, {Verb::allreduce, kMilli, 1});
+  if (remade) scenario.step.push_back({Verb::free, kMicro, 1});
+  for (std::uint32_t step = 0; step < scenario.steps; ++step) {
+    const auto call =
+        static_cast<std::uint32_t>(scenario.prologue.size() + step * scenario.step.size() + work);
+    if (step % 7 == 6) scenario.delays.push_back({call, 3, DelayKind::extra_work, 90 * kMilli});
+    for (std::uint32_t sum = 1; sum < kSums; ++sum) {
+      for (const std::uint32_t rank : {0, 1, 2})
+        scenario.uneven_ns[{call + kExchanges + sum, rank}] = 2 * kMilli;
+    }
+  }
+  const SimTime end = Execution(scenario).end();
+  scenario.conditions.faults = {{FaultKind::pause, NodeId{0}, {}, {200 * kMilli}, end}};
+  const Execution execution(scenario);
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger, {.spills = true, .kills = {{NodeId{0}, end}}}).finish());
+  const auto length = [](const auto& log) { return log.second.next; };
+  return std::ranges::max_element(ledger.logs(), {}, length)->second;
+}
+
+// A communicator that is made anew in each step hands its backlog over in as many parts.
+TEST(Recovery, ASlowGenerationWhosePathIsLostIsDroppedThoughItsBacklogComesInParts) {
+  const Ledger::Log whole = sums_after_a_long_stop(Verb::any, false);
+  const Ledger::Log in_parts = sums_after_a_long_stop(Verb::any, true);
+  EXPECT_THAT(whole.dropped, testing::ElementsAre(Key(drop_text::kPathOverwritten)));
+  EXPECT_EQ(in_parts.dropped, whole.dropped);
+  for (const Record& record : in_parts.records)
+    EXPECT_TRUE(record.cause || record.duration_ns < 50 * kMilli) << raw(record.generation);
+}
+
+TEST(Recovery, ASleepingWaiterIsNotBlamedForAPeerWhoseMarksAreLost) {
+  int named = 0;
+  int unknown = 0;
+  for (const Record& record : sums_after_a_long_stop(Verb::sendrecv, false).records) {
+    if (record.duration_ns < 50 * kMilli) continue;
+    const Cause& cause = record.cause.value();
+    ++(cause.kind == CauseKind::unknown ? unknown : named);
+    EXPECT_TRUE(cause.kind == CauseKind::unknown || cause.node == NodeId{3})
+        << raw(record.generation);
+  }
+  EXPECT_GT(unknown, 0);
+  EXPECT_GE(named, 20);
+}
+
 Scenario behind_a_firewall() {
   Scenario scenario = three_hosts(3'000, 20 * kMicro);
   scenario.ranks = 2;

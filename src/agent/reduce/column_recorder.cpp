@@ -92,6 +92,8 @@ ColumnRecorder::Usual& ColumnRecorder::learn(const Row& row, Nanos duration_ns) 
   if (++usual.samples % kSamplesToHalve == 0) usual.durations.halve();
   if (usual.samples == LogHistogram::kMinRuns ||
       (usual.baseline && usual.samples % kSamplesToRefresh == 0)) {
+    // The open batch lists the place with no usual time.
+    sealed_ = sealed_ || (!usual.baseline && usual.batch == batches_opened_);
     usual.baseline = usual.durations.baseline(usual.baseline.value_or(Baseline{}));
     usual.limit_ns = std::min(usual.baseline->limit_ns(), kAlwaysWalkedNs - 1);
   }
@@ -352,6 +354,11 @@ void ColumnRecorder::on_walked(Walk&& walk) {
     throw Malformed("a walk came back that was not begun");
   }
 
+  // A backlog can come in parts so small that only the later ones give its place a baseline.
+  if (walk.began_late && !record.usual_ns && usual->baseline) {
+    record.usual_ns = usual->baseline->median_ns;
+    followed.unusual = usual->baseline->unusual(record.duration_ns);
+  }
   // Much of a slow generation may lie where only long stretches are still known.
   const Nanos slow_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
   // Or in the op of a thread that has no lane, of which only the length is known.

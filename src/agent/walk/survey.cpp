@@ -271,6 +271,7 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
       (ranks_.halted_ns(history, question.from, question.to) > 0 ? answer.some_stopped
                                                                  : answer.some_ran) = true;
     }
+    answer.forgotten = answer.forgotten || history.may_lack_marks(question.from, question.to);
     for (const Stretch& stretch : history.kept(question.from, question.to)) {
       const RunTime from = std::max(stretch.from, question.from);
       const RunTime to = std::min(stretch.to, question.to);

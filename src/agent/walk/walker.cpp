@@ -476,8 +476,10 @@ bool Walker::on_absences(Wait& wait, const Answer& absences) {
     if (rest_ns <= kCallFloorNs) return sole_pause(found, kind_of_call(call), rest_ns);
     if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true)) {
       found.add(*own);
-      // Many short sleeps are how this program waits.
-      if (unmatched && only_slept(own->lost) && lane.woke_within(wait.released, call.to))
+      // Many short sleeps are how this program waits. So may a long one be, for a peer whose delay
+      // has been overwritten.
+      if (unmatched && only_slept(own->lost) &&
+          (absences.forgotten || lane.woke_within(wait.released, call.to)))
         std::erase_if(found.pauses, [](const Answer::Pause& one) { return only_slept(one.lost); });
     }
     return sole_pause(found, kind_of_call(call), rest_ns);
