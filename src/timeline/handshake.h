@@ -95,6 +95,23 @@ inline bool send_message(int socket, std::string_view message) {
   return send_all(socket, &size, sizeof size) && send_all(socket, message.data(), size);
 }
 
+// Whether there were any. One is the handover, if it came after MPI_Init had gone on. Its files are
+// closed.
+inline bool take_words_before_last(int socket) {
+  bool any = false;
+  for (char next = 0; recv(socket, &next, 1, MSG_DONTWAIT | MSG_PEEK) > 0 &&
+                      (next == kServing || next == kHandover);) {
+    any = recv(socket, &next, 1, MSG_DONTWAIT) > 0;
+  }
+  return any;
+}
+// Of an agent whose socket has closed. It can be asked again.
+inline bool ended_in_good_order(int socket) {
+  take_words_before_last(socket);
+  char last = 0;
+  return recv(socket, &last, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && last == 0;
+}
+
 // Descriptors, and then -1.
 using Files = std::array<int, 4>;
 inline constexpr Files kNoFiles{-1, -1, -1, -1};

@@ -194,16 +194,6 @@ timeline::Received receive_byte(char& byte, int flags) {
   return timeline::receive_with_files(agent, &byte, 1, flags | MSG_DONTWAIT);
 }
 
-// Whether there were any.
-bool take_serving_bytes() {
-  bool any = false;
-  for (char next = 0;
-       recv(agent, &next, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && next == timeline::kServing;) {
-    any = recv(agent, &next, 1, MSG_DONTWAIT) > 0;
-  }
-  return any;
-}
-
 void signal_helpers(int signal) {
   if (const pid_t group = agent_process; group > 1) killpg(group, signal);
 }
@@ -436,7 +426,7 @@ AgentEnd await_agent(int limit_ms) {
     const int ready = poll(&closing, 1, static_cast<int>(std::min(left_ms, kBetweenLooksMs)));
     if (ready > 0) break;
     if (ready < 0) continue;
-    if (take_serving_bytes()) awaits_until_ms = waited.ms() + kItsWordHoldsMs;
+    if (timeline::take_words_before_last(agent)) awaits_until_ms = waited.ms() + kItsWordHoldsMs;
     held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
     const bool due =
         ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
@@ -444,10 +434,7 @@ AgentEnd await_agent(int limit_ms) {
   }
   if (closing.revents == 0)
     return waited.ms() < awaits_until_ms ? AgentEnd::awaits_ranks : AgentEnd::hung;
-  take_serving_bytes();
-  char last = 0;
-  const bool said_so = recv(agent, &last, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && last == 0;
-  return said_so ? AgentEnd::orderly : AgentEnd::died;
+  return timeline::ended_in_good_order(agent) ? AgentEnd::orderly : AgentEnd::died;
 }
 
 void continue_agent() {
