@@ -20,9 +20,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLongestSummary = 1s;
-// A sanitizer makes the work up to twenty times as long, and the waits no longer.
+// A sanitizer makes the work many times as long, and the waits no longer.
 #if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-constexpr std::chrono::nanoseconds kMostUncountedWork = 20 * kLongestSummary;
+constexpr std::chrono::nanoseconds kMostUncountedWork = 4 * kLongestSummary;
 #else
 constexpr std::chrono::nanoseconds kMostUncountedWork{0};
 #endif

@@ -291,12 +291,15 @@ def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
     host = hosts[0]
     hosts.start("--enable-recovery", edges(), "hang", ranks=[2] * count, flags=["--run", "night"])
     wait_for_saved(lastin, 20)
-    here = processes_on(host)
-    collectors = [one for each in hosts for one in processes_on(each)
-                  if one.info["name"] in ("lastin", "lastin-warden")]
-    assert len(collectors) == 6
-    with suspended(collectors):
-        kill_all(collectors)
+
+    def collectors():
+        return [one for each in hosts for one in processes_on(each)
+                if one.info["name"] in ("lastin", "lastin-warden")]
+
+    wait_until(lambda: len(collectors()) == 6)  # Two of the three are enough to save.
+    here, doomed = processes_on(host), collectors()
+    with suspended(doomed):
+        kill_all(doomed)
     kill_all(one for one in here if one.info["name"].startswith("edges")
              and one.environ()["OMPI_COMM_WORLD_RANK"] == "0")
     time.sleep(5)  # A collector's last status counts for 4 s.

@@ -28,7 +28,8 @@ def test_halos_that_queue_behind_a_transpose_make_no_link_slow(lastin, model):
     hosts = Cluster(lastin, 3)
     for host in range(3):  # The slowest network that counts as healthy.
         throttle(hosts[host], "1gbit")
-    hosts.start(model("background_transpose")).finish()
-    named = links(lastin, 0.02)
-    with promised():
-        assert named == []
+    for _ in range(3):  # In some jobs it does not show.
+        hosts.start(model("background_transpose")).finish()
+        named = links(lastin, 0.02)
+        with promised():
+            assert named == []
