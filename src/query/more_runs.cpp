@@ -1,6 +1,7 @@
 #include "query/more_runs.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "query/grid.h"
 #include "query/path_rows.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr std::uint64_t kFewestEarlySteps = 32;
 constexpr std::uint64_t kEarlyOneIn = 32;
 constexpr std::uint64_t kPartsLookedAt = 32;
+constexpr std::uint64_t kFewestParts = 8;
 constexpr double kLeastLonger = 1.05;
 constexpr double kLeastLongerRuns = 1.1;
 constexpr double kLeastOftener = 1.2;
@@ -20,6 +22,29 @@ constexpr double kLeastPathShare = 0.002;
 
 Cell steps_in(const Source& source, Span span) {
   return sum_span(source, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
+}
+
+// Its shortest start with so many saved steps, since the program may skip numbers.
+Span first_steps(const Source& source, Span span, std::uint64_t steps) {
+  const auto lacks = [&](std::uint64_t size) {
+    return steps_in(source, {span.from, span.from + size}).saved < steps;
+  };
+  if (lacks(steps))
+    steps = *std::ranges::partition_point(std::views::iota(steps, span.size()), lacks);
+  return {span.from, span.from + steps};
+}
+
+// The grid's parts, cut further where skipped numbers leave one with over `most_steps`.
+void add_parts(const Source& source, const Grid& grid, std::uint64_t most_steps,
+               std::vector<Span>& parts) {
+  for (std::size_t i = 0; i < grid.size(); ++i) {
+    const Span part = grid.part(i);
+    if (part.size() > most_steps && steps_in(source, part).saved > most_steps) {
+      add_parts(source, Grid(part, 2), most_steps, parts);
+    } else {
+      parts.push_back(part);
+    }
+  }
 }
 
 // Zero if any was lost between saved ones. A number that the program skipped takes no time.
@@ -44,9 +69,10 @@ std::vector<Span> longer_spells(const Source& source, Span span, Span early) {
   if (early_ns == 0 || span.empty()) return {};
   const double early_generations = mean_step_generations(source, early);
   std::vector<Span> spells;
-  const Grid grid(span, kPartsLookedAt);
-  for (std::size_t i = 0; i < grid.size(); ++i) {
-    const Span part = grid.part(i);
+  std::vector<Span> parts;
+  add_parts(source, Grid(span, kPartsLookedAt), steps_in(source, span).saved / kFewestParts + 1,
+            parts);
+  for (const Span part : parts) {
     const double step_ns = mean_step_ns(source, part);
     if (step_ns == 0 || (step_ns <= kLeastLonger * early_ns &&
                          mean_step_generations(source, part) <= kLeastOftener * early_generations))
@@ -72,31 +98,29 @@ MoreRuns::MoreRuns(const BarrierSums& steps) {
   const Span whole = resolve(source, {}).settled;
   const std::uint64_t saved = steps_in(source, whole).saved;
   if (saved < 2 * kFewestEarlySteps) return;
-  const std::uint64_t stride = (whole.size() + saved / 2) / saved;
   // The first step lacks the op that leads from one to the next.
-  const Span early{
-      whole.from + 1,
-      whole.from + 1 + std::max(stride * kFewestEarlySteps, whole.size() / kEarlyOneIn)};
+  const std::uint64_t early_steps = std::max(kFewestEarlySteps, saved / kEarlyOneIn);
+  const Span early = first_steps(source, {whole.from + 1, whole.end}, early_steps);
   const std::vector<Span> spells =
       longer_spells(source, steps.span.within({early.end, whole.end}), early);
   if (spells.empty()) return;
 
   const RunTotals totals(source);
   const PathShares at_first = usual_shares(source, totals, early);
-  const auto early_steps = static_cast<double>(steps_in(source, early).saved);
   for (const Span spell : spells) {
-    const double scale = static_cast<double>(steps_in(source, spell).saved) / early_steps;
-    add(at_first, scale, usual_shares(source, totals, spell), spell, stride);
+    const std::uint64_t in_spell = steps_in(source, spell).saved;
+    add(at_first, static_cast<double>(in_spell) / static_cast<double>(early_steps),
+        usual_shares(source, totals, spell), spell, spell.size() - in_spell);
   }
 }
 
 void MoreRuns::add(const PathShares& at_first, double scale, PathShares now, Span spell,
-                   std::uint64_t stride) {
+                   std::uint64_t skipped) {
   std::vector<StandingExcess> found;
   double found_ns = 0;
   double net_ns = 0;  // If the path has only moved to other ranks, their ops make up for others.
   double calls_ns = 0;
-  const double steps = static_cast<double>(spell.size()) / static_cast<double>(stride);
+  const auto steps = static_cast<double>(spell.size() - skipped);
   const double least_ns = kLeastPathShare * scale * at_first.path_ns();
   for (const PathShare& before : at_first.all()) {
     const PathShare share = now.at(before.kind, before.node, before.op);

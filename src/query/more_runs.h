@@ -14,9 +14,10 @@ class MoreRuns {
   MoreRuns() = default;
   explicit MoreRuns(const BarrierSums& steps);
 
-  // `spell` has `scale` times as many steps as `at_first` is of. Their numbers rise by `stride`.
+  // `spell` has `scale` times as many steps as `at_first` is of. `skipped` of its numbers have
+  // none.
   void add(const PathShares& at_first, double scale, PathShares now, Span spell,
-           std::uint64_t stride = 1);
+           std::uint64_t skipped = 0);
   // What is not in `charged` yet. Each is drift of all nodes, and has its share of the calls that
   // came with the further runs.
   [[nodiscard]] std::vector<StandingExcess> beyond(std::span<const Charge> charged) const;
