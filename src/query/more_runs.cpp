@@ -1,7 +1,6 @@
 #include "query/more_runs.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "query/grid.h"
 #include "query/path_rows.h"
@@ -26,12 +25,17 @@ Cell steps_in(const Source& source, Span span) {
 
 // Its shortest start with so many saved steps, since the program may skip numbers.
 Span first_steps(const Source& source, Span span, std::uint64_t steps) {
-  const auto lacks = [&](std::uint64_t size) {
-    return steps_in(source, {span.from, span.from + size}).saved < steps;
-  };
-  if (lacks(steps))
-    steps = *std::ranges::partition_point(std::views::iota(steps, span.size()), lacks);
-  return {span.from, span.from + steps};
+  Span start{span.from, span.from + steps};
+  if (steps_in(source, start).saved == steps) return start;
+  for (Generation enough = span.end; start.end < enough;) {
+    const Generation middle = start.end + Span{start.end, enough}.size() / 2;
+    if (steps_in(source, {span.from, middle}).saved < steps) {
+      start.end = middle + 1;
+    } else {
+      enough = middle;
+    }
+  }
+  return start;
 }
 
 // The grid's parts, cut further where skipped numbers leave one with over `most_steps`.

@@ -13,14 +13,15 @@ def test_a_sender_to_a_hub_that_is_slow_from_the_start_is_named(lastin, model):
     hosts = Cluster(lastin, 4)
     if not CONTROL:
         throttle(hosts[2])
-    job = hosts.start(model("hub"), 400, 300_000)
-    if CONTROL:
-        job.says("step 50")
-        throttle(hosts[2])
-    job.finish()
-    named = links(lastin, 2)
-    with promised():
-        assert any("n3" in row["hosts"] for row in named)
+    for _ in range(1 if CONTROL else 3):  # In some jobs it does not show.
+        job = hosts.start(model("hub"), 400, 300_000)
+        if CONTROL:
+            job.says("step 50")
+            throttle(hosts[2])
+        job.finish()
+        named = links(lastin, 2)
+        with promised():
+            assert any("n3" in row["hosts"] for row in named)
 
 
 @known_issue("background-transpose-blames-a-link")
