@@ -15,8 +15,10 @@ Fixed by a model. Found by another, testing 359bbbf8.
 
 **A bug in the fix.** A model that tested it killed the collectors and wardens, and only then had the lowest rank leave. No collector could name the keeper again, and `delete` took the job. The first fix had named only one of the two at a time: see [its page](regress-delete-takes-a-job-behind-its-dead-first-rank.md).
 
+Both fixes named only the first keeper, which left [one more case](delete-takes-a-job-behind-a-new-keeper.md).
+
 **Cost.** `lastin-note` wakes once a second, and has a connection to each collector.
 
-**Left.** A keeper that the ranks have started is not named, so if the collectors, the first keeper and the lowest rank are all gone, the job counts as over. Nothing starts a killed `lastin-note` again, so after that the second case is as it was. A reader in another PID namespace of the same machine takes the collectors' lost locks for the job's end, as before.
+**Left.** Nothing starts a killed `lastin-note` again, so after that the second case is as it was. A reader in another PID namespace of the same machine takes the collectors' lost locks for the job's end, as before.
 
 **Test.** `test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted`, `test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves` and `test_a_job_with_no_launcher_is_not_deleted_while_it_has_no_agent` in `tests/e2e/test_store_evidence.py`.

@@ -284,9 +284,9 @@ def test_a_job_whose_collectors_and_helpers_were_killed_is_not_deleted(lastin, m
     job.finish()
 
 
-@pytest.mark.parametrize("count", [1, 3])
+@pytest.mark.parametrize("count, new_keeper", [(1, False), (3, False), (1, True)])
 def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
-        lastin, edges, count):  # noqa: F811
+        lastin, edges, count, new_keeper):  # noqa: F811
     hosts = Cluster(lastin, count)
     host = hosts[0]
     hosts.start("--enable-recovery", edges(), "hang", ranks=[2] * count, flags=["--run", "night"])
@@ -300,6 +300,12 @@ def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
     here, doomed = processes_on(host), collectors()
     with suspended(doomed):
         kill_all(doomed)
+    if new_keeper:  # Which no collector is left to name.
+        [agent] = [one for one in here if one.info["name"] == "lastin-agent"]
+        agent.parent().kill()
+        wait_until(lambda: {"lastin-keeper", "lastin-agent"} <= {
+            one.info["name"] for one in processes_on(host) if one not in here},
+            what="a new keeper and its agent")
     kill_all(one for one in here if one.info["name"].startswith("edges")
              and one.environ()["OMPI_COMM_WORLD_RANK"] == "0")
     time.sleep(5)  # A collector's last status counts for 4 s.

@@ -349,6 +349,30 @@ TEST(JobDamage, AStatusFromBeforeARepairDoesNotCallItsFileCutShort) {
   EXPECT_EQ(flaws_with(named), kReplicas);
 }
 
+TEST(JobDamage, AJobWhoseNamedProcessesAreGoneLivesWhileOneShowsItsPresence) {
+  const EndedJob job(0, 3, false);
+  const JobFolder& folder = job.folder();
+  const RunId run = folder.manifest().value().run.info.id;
+  ProcessMark gone = ProcessMark::of(getpid());
+  ++gone.started_ticks;
+  for (const Slot slot : all_slots(kReplicas)) {
+    leave_old_status(folder, slot, {gone, gone, gone});
+    folder.remove_footprint(slot);
+  }
+  const JobPresence of_another(folder.dir.parent_path());
+  of_another.show(RunId{raw(run) + 1});
+  {
+    const JobPresence keeper(folder.dir.parent_path());
+    EXPECT_EQ(folder.fate(), Fate::gone);
+    keeper.show(run);
+    EXPECT_EQ(folder.fate(), Fate::alive);
+    EXPECT_EQ(JobFolder{folder.dir / "."}.fate(), Fate::alive);
+    EXPECT_FALSE(folder.is_deserted());
+  }
+  EXPECT_EQ(folder.fate(), Fate::gone);
+  EXPECT_TRUE(folder.is_deserted());
+}
+
 TEST(JobDamage, ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair) {
   for (const Harm harm : {Harm::emptied, Harm::cut_between_commits}) {
     EndedJob job(0, 3, false);

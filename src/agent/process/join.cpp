@@ -204,6 +204,11 @@ Joined go_on(Joined joined, RedoFile& redo, const RedoLog& saved) {
   joined.lifeline = std::move(lowest.handed_back.at(kLifeline));
   joined.agent_of = agents_at(joined.membership.addresses);
   joined.job = hold_job_open();
+  // With no launcher, the lifeline is not that of collectors.
+  if (joined.lifeline && !variable(kJobDirVariable).empty()) {
+    joined.presence = JobPresence(joined.membership.settings.store);
+    joined.presence.show(joined.membership.run.id);
+  }
   take_cores(joined.ranks);
   tell_ranks(joined.ranks, timeline::kServing);
   return joined;
@@ -244,6 +249,8 @@ std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo,
   try {
     const timeline::Hello& hello = joined.ranks.front().hello;
     own = prepare(hello);
+    if (own.settings.profile && own.settings.collectors.empty())
+      joined.presence = JobPresence(own.settings.store);
     collectors.emplace(own.settings, [&] {
       return bind_job_socket(SOCK_STREAM, own.settings, hello.one_machine != 0);
     });
@@ -265,6 +272,7 @@ std::optional<Joined> join_job(Fd listener, Machine& machine, RedoFile& redo,
     collectors->start(table.collectors, own.run.id, own.key, own.settings,
                       timeline::peer_of_socket(joined.ranks.front().socket.get()).pid);
     joined.lifeline = collectors->take_lifeline();
+    if (joined.lifeline) joined.presence.show(own.run.id);
   } catch (const BadInput& refusal) {
     if (own.self == NodeId{0}) fmt::print(stderr, "lastin: not recording: {}\n", refusal.what());
     return std::nullopt;

@@ -8,6 +8,7 @@
 #include "agent/process/machine.h"
 #include "job/job_collectors.h"
 #include "os/fd.h"
+#include "store/log/job_folder.h"
 #include "timeline/handshake.h"
 
 namespace lastin::agent {
@@ -29,6 +30,7 @@ struct Joined {
   std::optional<JobCollectors> collectors;  // Started. Nobody passes their messages on yet.
   Fd job;                                   // Keeps a launcher's collectors running,
   Fd lifeline;                              // and this those that this host runs for the job.
+  JobPresence presence;                     // Tells readers that one still holds that.
   HostView::Reading origin;                 // Before any rank wrote.
 
   // All helpers of this host were killed, and its ranks have started this keeper.

@@ -164,6 +164,32 @@ Fate fate_of_collector(const fs::path& status, const Shown& shown) {
   return by_lock != Fate::unknown ? by_lock : shown.processes.collector.fate();
 }
 
+Fd open_to_lock(const fs::path& store) {
+  return Fd(open(store.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+struct flock presence_lock(const fs::path& job, short type) {
+  const auto byte = static_cast<off_t>(hash_name(job.filename().string()) / 2);
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
+
+bool has_presence(const fs::path& dir) {
+  std::error_code gone;
+  const fs::path job = fs::canonical(dir, gone);
+  struct flock lock = presence_lock(job, F_WRLCK);
+  return fcntl(open_to_lock(job.parent_path()).get(), F_OFD_GETLK, &lock) == 0 &&
+         lock.l_type != F_UNLCK;
+}
+
+// Of whichever holder of the collector's lifeline lasts longest.
+Fate fate_of_holders(const fs::path& dir, const JobProcesses& named) {
+  const Fate first = named.starter.fate();
+  if (first != Fate::gone || named.heir.pid == 0) return first;
+  // In this order, since the heir may start a keeper and leave.
+  const Fate heir = named.heir.fate();
+  return has_presence(dir) ? Fate::alive : heir;
+}
+
 // Wherever the file has been cut, or whatever has been added to it.
 std::string_view leading_manifest(std::string_view stored) try {
   ByteReader in(stored);
@@ -366,9 +392,11 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
-Fate JobProcesses::fate_of_holders() const {
-  const Fate first = starter.fate();
-  return first == Fate::gone && heir.pid != 0 ? heir.fate() : first;
+JobPresence::JobPresence(const fs::path& store) : store_(open_to_lock(store)) {}
+
+void JobPresence::show(RunId run) const {
+  struct flock lock = presence_lock(JobFolder::of({}, run).dir, F_RDLCK);
+  fcntl(store_.get(), F_OFD_SETLK, &lock);
 }
 
 void JobFolder::show_status(const Reply& inspection, const Fd& lock,
@@ -452,7 +480,7 @@ bool JobFolder::is_deserted() const {
     const fs::path file = dir / file_of(slot, kStatus);
     if (const std::optional<Shown> shown = shown_in(file)) {
       return !is_fresh(*this, slot, *shown) && fate_of_collector(file, *shown) == Fate::gone &&
-             shown->processes.fate_of_holders() == Fate::gone;
+             fate_of_holders(dir, shown->processes) == Fate::gone;
     }
     const std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
     return last && last->at_unix_ns == 0 &&
@@ -478,7 +506,7 @@ Fate JobFolder::fate() const {
       continue;
     }
     const Fate collector = fate_of_collector(file, *shown);
-    if (collector == Fate::alive || shown->processes.fate_of_holders() == Fate::alive)
+    if (collector == Fate::alive || fate_of_holders(dir, shown->processes) == Fate::alive)
       return Fate::alive;
     (collector == Fate::gone ? sign_of_end : out_of_sight) = true;
   }

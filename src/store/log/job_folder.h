@@ -42,8 +42,21 @@ struct JobProcesses {
   ProcessMark collector;
   ProcessMark starter;  // The launcher, agent or node that holds its lifeline.
   ProcessMark heir{};   // A rank that holds it too, and replaces a killed starter. Else no pid.
-  // Of whichever lasts longer.
-  [[nodiscard]] Fate fate_of_holders() const;
+};
+
+// Stands for whoever follows a killed starter, since no collector may be left to name it. It is a
+// lock on the job's byte of the store's folder, which forks share and only this machine need see.
+// Where there is no lock to be had, it does nothing.
+class JobPresence {
+ public:
+  JobPresence() = default;
+  // Only this can wait for the file system, so it comes apart from show().
+  explicit JobPresence(const std::filesystem::path& store);
+  // Until this and all its copies in forks are gone.
+  void show(RunId run) const;
+
+ private:
+  Fd store_;
 };
 
 struct JobFolder {
@@ -98,8 +111,8 @@ struct JobFolder {
   [[nodiscard]] bool is_there(Slot slot) const;
   // When its collector last showed its status, by its own clock. Zero unless it has one.
   [[nodiscard]] Nanos shown_at_unix_ns(Slot slot) const;
-  // All three have surely ended, or been killed together with their starters, and a launcher has
-  // had the time to leave its note.
+  // All three have surely ended, or been killed together with their starters and any who show a
+  // JobPresence, and a launcher has had the time to leave its note.
   [[nodiscard]] bool is_deserted() const;
   // Of a job whose collectors show nothing any more: it is alive if any of their processes or
   // starters is seen, and else gone on any sign of its end. Version 0.1 leaves no other signs than
