@@ -14,11 +14,11 @@ The standard does not allow that in a handler, but programs do it.
 | Way | Why not |
 | --- | --- |
 | A time limit for such a rank | The others would still wait for it. |
-| It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. |
+| It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. It was [built later](finalize-in-a-handler-still-hangs.md) for threads. |
 
-**A bug in the fix.** At first any call that seemed to be under way counted. A model that tested it found that a caught error then cost a late rank 5 s, which `test_a_caught_error_calls_off_no_last_meeting` now holds. So the stack must show a signal too.
+**A bug in the fix.** At first any call that seemed to be under way counted. A model that tested it found that a caught error then cost a late rank 5 s, which `test_a_caught_error_calls_off_no_last_meeting` now holds. So the stack had to show a signal too, which [missed a jump](finalize-after-a-jump-hangs.md) and [left the 5 s](regress-finalize-in-a-handler-costs-5-s.md) for a real signal.
 
-**Cost.** Agents have one more kind of message, which those of 0.4.0 refuse. A rank that gets through the first meeting before it hears of this waits 5 s at the next.
+**Cost.** Agents have one more kind of message, which those of 0.4.0 refuse.
 
 **Left.** With no agent, the ranks wait for the node timeout. A call that lastin does not wrap is not known to be under way. Open MPI can hang here alone too.
 

@@ -6,6 +6,6 @@ Fixed. Found by a model testing the fix of [finalize-in-a-handler-hangs](finaliz
 
 **Cause.** After a throw, the call that was left still seemed to be under way, so the last meeting was called off.
 
-**Fix.** Only a rank that is in a signal's handler calls it off.
+**Fix.** A call that an error handler has left does not call it off. That removed one trigger of the 5 s, whose cause was [mended later](regress-finalize-in-a-handler-costs-5-s.md).
 
 **Test.** `test_a_caught_error_calls_off_no_last_meeting` in `tests/e2e/test_mpi_harmless.py`.

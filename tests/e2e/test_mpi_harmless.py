@@ -43,6 +43,16 @@ def test_a_handler_that_finalizes_inside_a_call_ends_the_job(lastin, transport):
     assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
 
 
+@pytest.mark.parametrize("case", ["late", "jump", "locked"])
+def test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none(lastin, case):
+    program = build_plain(lastin.folder / "program", "interrupts_a_call.c", "-D_GNU_SOURCE",
+                          "-rdynamic")
+    over_tcp = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,tcp",
+                "OMPI_MCA_btl_tcp_if_include": "lo"}
+    record(lastin, OPENMPI, 2, program, case, timeout=60, env={**os.environ, **over_tcp})
+    assert len(saved(lastin)) == 20
+
+
 def test_a_caught_error_calls_off_no_last_meeting(lastin):
     """Only there do they learn that no rank had a generation."""
     program = build_plain(lastin.folder / "program", "catches_an_error.c")

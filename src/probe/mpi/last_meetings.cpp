@@ -15,6 +15,14 @@ namespace lastin::mpi {
 [[gnu::weak, gnu::visibility("default")]] int get_failed(MPI_Comm comm, MPI_Group* failed) asm(
     "PMPIX_Comm_get_failed");
 
+// Open MPI's chosen layer for messages. Its name follows three versions and two other names.
+struct OpenMpiComponent {
+  std::array<char, 84> before_name;
+  std::array<char, 64> name;
+};
+[[gnu::weak, gnu::visibility("default")]] extern const OpenMpiComponent open_mpis_layer asm(
+    "mca_pml_base_selected_component");
+
 namespace {
 
 constexpr double kUsualNodeTimeoutS = 120;
@@ -33,6 +41,15 @@ long version_of(std::string_view prefix) {
 // goes on to the world's. Its older relatives leave those out after a failure, and do not fail.
 MPI_Comm called_back_last() {
   return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
+}
+
+// With threads, ob1 sends under locks that a thread cannot take twice. It also drops messages that
+// none takes in silence, whereas UCX prints a warning for each.
+bool sends_under_plain_locks() {
+  int threading = MPI_THREAD_SINGLE;
+  PMPI_Query_thread(&threading);
+  return threading != MPI_THREAD_SINGLE && &open_mpis_layer != nullptr &&
+         std::string_view(open_mpis_layer.name.data()) == "ob1";
 }
 
 }  // namespace
@@ -82,9 +99,15 @@ bool LastMeetings::has_dead_rank() const {
   return count > 0;
 }
 
-void LastMeetings::announce() {
+void LastMeetings::announce(Arrival arrival) {
   if (!kSomeMayStayAway) return;
+  // It may hold a lock that its message would need. Then only its agent tells the others.
+  broken_ = arrival == Arrival::in_call && sends_under_plain_locks() && !agent_has_gone();
+  if (broken_) return;
   announced_ = true;
+  // Ranks whom their agent lets off still do their part, so a later one may see this end. The
+  // result tells it not to wait for them, nor to send what none will take.
+  value_ = arrival == Arrival::usual ? 1 : 0;
   // The library carries it on for a rank that stays away. For a barrier, Open MPI would connect
   // each rank to 2 log2(size) others. It prints an error if the collective meets a dead rank.
   broken_ = has_dead_rank() || PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_,
@@ -106,7 +129,7 @@ bool LastMeetings::await_all_ranks() {
     if (done == 0 && static_cast<double>(waited.ms()) >= timeout_ms && agent_has_gone())
       return false;
   }
-  return true;
+  return value_ != 0;
 }
 
 std::optional<int> LastMeetings::least(int value, int limit_ms) {

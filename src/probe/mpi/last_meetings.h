@@ -5,6 +5,7 @@
 
 #include <mpi.h>
 
+#include <cstdint>
 #include <optional>
 
 #include "probe/mpi/rank_tree.h"
@@ -31,11 +32,15 @@ class LastMeetings {
   // On all ranks, before the program can set an attribute. MPI_Finalize will call `on_finalize`.
   // It takes over `own`, a duplicate of the world.
   void prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_finalize);
+  // How a rank comes to MPI_Finalize. Agents let all ranks off the meetings for one that has
+  // interrupted a call, or whose recording exit() has ended.
+  enum class Arrival : std::uint8_t { usual, in_call, exited };
   // Just before MPI_Finalize. It does not wait.
-  void announce();
+  void announce(Arrival arrival);
 
   // The rest are for `on_finalize`. This gives the least of all ranks' values, or nothing if a rank
-  // has failed or stays away. The limit runs only once all have called MPI_Finalize.
+  // has failed, stays away or has called it off. The limit runs only once all have called
+  // MPI_Finalize.
   std::optional<int> least(int value, int limit_ms);
   // Whether this rank has attributes on MPI_COMM_WORLD that the library deletes after that. Open
   // MPI 4 does so past its own last meeting, where none of ours is safe, and still lets them

@@ -26,6 +26,7 @@ namespace lastin::mpi {
 namespace {
 
 using timeline::Ending;
+using Arrival = LastMeetings::Arrival;
 
 constexpr int kFinalizeLimitMs = 10'000;
 // The agent outlives the ranks, but Slurm kills it once a step's tasks have ended. In this time it
@@ -227,6 +228,13 @@ void part_from_agent(AgentEnd end) {
   if (!agent_awaits_ranks) detach();
 }
 
+Arrival arrival_at_finalize() {
+  const Thread* const thread = Thread::of_caller();
+  if (thread != nullptr && thread->has_interrupted_call()) return Arrival::in_call;
+  const bool exited = process.segment != nullptr && process.segment->ending == Ending::exited;
+  return exited ? Arrival::exited : Arrival::usual;
+}
+
 int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
   const Uncancelled meanwhile;
   // The agents' time limit must not run while other ranks are still at work.
@@ -305,13 +313,11 @@ void before_finalize() {
   if (stage != Stage::joined) return;
   stage = Stage::finalizing;
   if (process.recording) note_entering_finalize();
-  const Thread* const thread = Thread::of_caller();
-  // A call that an error handler has left by a throw or a jump seems to be under way too.
-  const bool in_call = thread != nullptr && thread->in_callback() && is_in_signal_handler();
+  const Arrival arrival = arrival_at_finalize();
   if (process.segment != nullptr)
-    process.segment->finalizing = in_call ? timeline::kFinalizingInCall : 1;
+    process.segment->finalizing = arrival == Arrival::in_call ? timeline::kFinalizingInCall : 1;
   take_worlds_delete_result();
-  meetings.announce();
+  meetings.announce(arrival);
 }
 
 void after_finalize() {

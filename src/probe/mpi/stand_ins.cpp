@@ -23,8 +23,11 @@ constinit std::atomic<int> worlds_delete_result = MPI_SUCCESS;
 
 void run_handler(int code, auto handler) {
   Thread* const thread = Thread::of_caller();
-  const bool refused = thread != nullptr && thread->take_back_if_refused(code);
+  if (thread == nullptr) return handler();
+  const bool refused = thread->take_back_if_refused(code);
+  const bool outer = thread->set_handles_error(true);
   handler();
+  thread->set_handles_error(outer);
   if (refused) thread->note_taken_back();
 }
 

@@ -124,6 +124,7 @@ Thread* Thread::take(const std::uintptr_t* stack) {
   }
   pthread_setspecific(thread_end, own_);
   own_->inside_ = own_->runs_callbacks_ = nullptr;
+  own_->handles_error_ = false;
   own_->refusable_ = {};
   own_->sites_.restart();
   birth ? start_new_thread(own_->lane_, *birth) : own_->lane_.start();
@@ -144,7 +145,10 @@ bool Thread::admits(const std::uintptr_t* stack) {
   const Nesting::Kind kind = nesting_.of(stack, inside_);
   // A callback that ends in a call of MPI's may have left no frame.
   if (kind == Nesting::Kind::library && runs_callbacks_ != inside_) return false;
-  if (kind == Nesting::Kind::none) inside_ = runs_callbacks_ = nullptr;
+  if (kind == Nesting::Kind::none) {
+    inside_ = runs_callbacks_ = nullptr;
+    handles_error_ = false;
+  }
   refusable_ = {};
   lane_.interrupt();
   lane_.end_own_work(work);

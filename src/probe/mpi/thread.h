@@ -1,6 +1,8 @@
 // One application thread's recording: a clock reading and a few stores at each end of a call.
 #pragma once
 
+#include <utility>
+
 #include "probe/mpi/call_sites.h"
 #include "probe/mpi/nesting.h"
 #include "probe/mpi/posts.h"
@@ -78,6 +80,13 @@ class Thread {
   // Before the program's error handler, and after it if the first returned true.
   bool take_back_if_refused(int error);
   void note_taken_back() { refusable_.taken_back = true; }
+  // Around that handler, which may leave by a throw or a jump. Returns what was set before.
+  bool set_handles_error(bool handles) { return std::exchange(handles_error_, handles); }
+  // Whether a call of this thread's has stopped at a point that the library did not choose, as for
+  // a signal's handler, which may since have jumped out of it. It may unwind.
+  [[nodiscard]] bool has_interrupted_call() const {
+    return in_callback() && (!handles_error_ || is_in_signal_handler());
+  }
 
   Lane& lane() { return lane_; }
   timeline::OpIndex op_ending_at(const Caller& caller) {
@@ -175,6 +184,7 @@ class Thread {
     bool taken_back = false;
   } refusable_;
   const std::uintptr_t* runs_callbacks_ = nullptr;  // The `inside_` of such a call.
+  bool handles_error_ = false;
   Nesting nesting_;
 };
 
