@@ -16,7 +16,7 @@ constexpr std::size_t kEffortOfLaterRun = 16;
 constexpr std::uint64_t kRunsSampledOnceKnown = 1;
 // Several of an agent's turns.
 constexpr Nanos kLeastAbsenceNs = 250 * kMilli;
-constexpr std::size_t kAbsencesKept = 16;
+constexpr std::size_t kPeriodsKept = 16;
 
 template <class Item>
 Item& slot(std::vector<Item>& items, std::uint16_t index) {
@@ -164,11 +164,8 @@ void Ranks::refresh() {
   churn_ += busiest;
   sample_churn_ += most_samples;
   clock_.advance(host_.read_clocks());
-  if (const auto before = std::exchange(refreshed_, clock_.horizon());
-      before && clock_.horizon() - *before >= kLeastAbsenceNs) {
-    absences_.emplace_back(*before, clock_.horizon());
-    if (absences_.size() > kAbsencesKept) absences_.pop_front();
-  }
+  if (const auto before = std::exchange(refreshed_, clock_.horizon()))
+    note_halts(*before, busiest == 0);
   for (Rank& rank : ranks_) {
     for (LaneHistory& lane : rank.lanes()) {
       for (const Stretch& stretch : lane.keep_marks(preempted_)) {
@@ -181,10 +178,30 @@ void Ranks::refresh() {
   own_time_.claim();
 }
 
-// A rank's watchdog may miss the signal, and a frozen control group sends none.
+// One rank that is not stopped ends the search, so a host in a long op costs one look a turn.
+void Ranks::note_halts(RunTime since, bool silent) {
+  const RunTime now = clock_.horizon();
+  const auto note = [&](std::deque<Period>& periods) {
+    periods.emplace_back(since, now);
+    if (periods.size() > kPeriodsKept) periods.pop_front();
+  };
+  if (now - since >= kLeastAbsenceNs) return note(absences_);
+  if (!silent || !std::ranges::all_of(ids_, [&](NodeId rank) { return host_.is_stopped(rank); }))
+    return;
+  if (stops_.empty() || stops_.back().second != since) return note(stops_);
+  stops_.back().second = now;
+}
+
+// A rank's watchdog may miss the signal, and a frozen control group sends none. Among many ranks
+// one nearly always does, so the agent goes by what it has seen itself, or else by its own absence.
 Nanos Ranks::halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const {
   const LostTime lost = lane.lost(from, to);
   if (lost.stopped) return lost.blocked_ns;
+  Nanos seen_ns = 0;
+  for (const auto& [first, last] : stops_)
+    seen_ns += std::max<Nanos>(std::min(last, to) - std::max(first, from), 0);
+  // As in a comparison with peers: a brief stop does not account for a long window.
+  if (4 * seen_ns > to - from) return seen_ns;
   Nanos absent_ns = 0;
   for (const auto& [left, back] : absences_) {
     const Nanos overlap_ns = std::min(back, to) - std::max(left, from);

@@ -130,7 +130,11 @@ class Ranks {
   bool sample(Typicals& typicals);
 
  private:
+  using Period = std::pair<RunTime, RunTime>;
+
   Rank& search(NodeId rank);
+  // Of the time since the previous refresh, in which no rank has written if it is `silent`.
+  void note_halts(RunTime since, bool silent);
 
   std::deque<Rank> ranks_;
   std::vector<NodeId> ids_;
@@ -140,7 +144,8 @@ class Ranks {
   std::uint64_t churn_ = 0;
   std::uint64_t sample_churn_ = 0;
   std::optional<RunTime> refreshed_;
-  std::deque<std::pair<RunTime, RunTime>> absences_;  // The latest long gaps between refreshes.
+  std::deque<Period> absences_;  // The latest long gaps between refreshes.
+  std::deque<Period> stops_;     // The latest times in which all these ranks were seen stopped.
   OwnTime own_time_;
   std::vector<Loss*> preempted_;
   timeline::OpIndex next_sampled_ = 0;

@@ -1,0 +1,71 @@
+// Stops that the agents outlast, and that no rank's watchdog has noted.
+#include <gmock/gmock.h>
+
+#include "mpi_sim/judge.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+constexpr std::uint32_t kStoppedCall = 200;
+constexpr std::uint32_t kLastRank = 7;
+
+Scenario job_to_stop(std::uint64_t seed) {
+  Scenario scenario{.ranks = kLastRank + 1,
+                    .ranks_per_host = 1U << seed % 4,
+                    .step = {{Verb::allreduce, 2 * kMilli}},
+                    .steps = 300};
+  scenario.conditions.seed = seed;
+  scenario.conditions.clocks = {kSecond, 500, 1};
+  return scenario;
+}
+
+// The ranks from `first` on are stopped. The last is then at work, and the others in their call.
+// Gives those that are charged for much of it.
+std::vector<NodeId> charged_for_stop(Scenario scenario, std::uint32_t first) {
+  const Nanos stop_ns = 500 * kMilli + sim::Random(scenario.conditions.seed).up_to(kSecond);
+  for (std::uint32_t rank = first; rank <= kLastRank; ++rank) {
+    scenario.delays.push_back(
+        {kStoppedCall, rank,
+         rank == kLastRank ? DelayKind::stopped_at_work : DelayKind::stopped_entering, stop_ns});
+  }
+  const Execution execution(scenario);
+  const auto is_stopped = [&](std::uint32_t rank, SimTime now) {
+    const Delay* const delay = execution.delay(kStoppedCall, rank);
+    return delay != nullptr && execution.span(*delay).overlap_ns({now, now + 1}) > 0;
+  };
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger, {.is_stopped = is_stopped}).finish());
+  EXPECT_EQ(ledger.world().records.size(), scenario.steps);
+  std::vector<NodeId> charged;
+  for (const std::uint32_t generation : {kStoppedCall, kStoppedCall + 1}) {
+    ledger.world().records.at(generation).each_cause([&](const Cause& cause) {
+      if (cause.charged_to_node() && cause.excess_ns() > stop_ns / 4) charged.push_back(cause.node);
+    });
+  }
+  return charged;
+}
+
+TEST(StopOfAll, IsNoRanks) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Scenario scenario = job_to_stop(seed);
+    // Then a rank that was stopped in the call is waited for.
+    if (seed >= 8) scenario.uneven_ns[{kStoppedCall, 0}] = kMilli;
+    EXPECT_THAT(charged_for_stop(scenario, 0), testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(StopOfAll, IsNotMadeOfOneRankOrHostWhosePeersSpinOrSleep) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = job_to_stop(seed);
+    scenario.sleeps_in_waits = seed >= 4;
+    EXPECT_THAT(charged_for_stop(scenario, kLastRank), testing::ElementsAre(NodeId{kLastRank}));
+    if (scenario.hosts() == 1) continue;
+    const NodeId first = scenario.agent(scenario.hosts() - 1);
+    scenario.uneven_ns[{kStoppedCall, kLastRank}] = kMilli;
+    EXPECT_THAT(charged_for_stop(scenario, raw(first)), testing::ElementsAre(testing::Ge(first)));
+  }
+}
+
+}  // namespace
+}  // namespace lastin::mpi_sim
