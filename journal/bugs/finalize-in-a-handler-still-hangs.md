@@ -10,6 +10,6 @@ Fixed by a model. Found by another, testing the fix of [finalize-in-a-handler-ha
 
 **Cost.** Such a job ends about 0.1 s later. If another host's agent is gone or out of reach, its ranks wait for the node timeout, even where messages would have moved. The probe reads the layer's name from a variable of Open MPI's, whose layout is the same in 4.1 and 5.0.
 
-**Left.** Open MPI can hang here alone, and with threads so can UCX.
+**Left.** Open MPI can hang here alone, and with threads so can UCX. The tight loop hung in 7 of 60 jobs with the fix and 3 of 60 alone, each time as the library closed a connection.
 
 **Test.** `test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none[locked]` in `tests/e2e/test_mpi_harmless.py`, whose signal always comes under that lock.

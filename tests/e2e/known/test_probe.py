@@ -167,3 +167,14 @@ def test_a_node_that_leaves_early_fails_a_run_whose_others_poll(lastin):
     status = status_within(job, 8)
     with promised():
         assert status == 7
+
+
+@known_issue("finalize-in-a-plugins-destructor")
+def test_steps_in_a_plugins_destructor_are_recorded(lastin):
+    build_plain(lastin.folder / "plugin.so", "finalizes_in_plugin.c", "-DPLUGIN", "-shared",
+                "-fPIC")
+    program = build_plain(lastin.folder / "program", "finalizes_in_plugin.c")
+    record(lastin, OPENMPI, 2, program, *["early"] * CONTROL, timeout=60)
+    [run] = lastin.json("runs")
+    with promised():
+        assert (run["state"], run["saved"]) == ("ended", 25)
