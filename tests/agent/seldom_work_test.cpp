@@ -41,5 +41,70 @@ TEST(SeldomWork, IsChargedToItsSlowRankOnWhicheverHost) {
   }
 }
 
+// Components of three ranks. Before some couplings the second writes ten fields, for which its rank
+// 4 needs `more_ns` more. By rank, what that is charged in the barrier of a component, and in all.
+std::pair<std::map<NodeId, Nanos>, Nanos> output_charges(std::uint32_t components,
+                                                         std::uint32_t ranks_per_host,
+                                                         std::uint32_t of, Nanos more_ns,
+                                                         bool all_meet = false) {
+  Scenario scenario{.ranks = 3 * components,
+                    .ranks_per_host = ranks_per_host,
+                    .splits = {{components}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::allreduce, 10 * kMilli, 1},
+                             {Verb::sendrecv, 5 * kMicro, 0, 0, "output"},
+                             {Verb::sendrecv, 5 * kMicro, 0, 3, "couple"},
+                             {Verb::sendrecv, 5 * kMicro, 0, 4, "couple"},
+                             {Verb::allreduce, 5 * kMicro}},
+                    .jitter = 0.01,
+                    .programs = components};
+  for (int turn = 1; turn <= 60; ++turn) {
+    scenario.order.insert(scenario.order.end(), 3, 0);
+    for (int field = 0; turn > 20 && turn % 16 == 0 && field < 10; ++field) {
+      scenario.order.push_back(1);
+      for (const std::uint32_t rank : {3, 4, 5})
+        scenario.uneven_ns[{scenario.calls() - 1, rank}] = 13 * kMilli + (rank == 4 ? more_ns : 0);
+    }
+    scenario.order.insert(scenario.order.end(), {2, 3});
+    if (all_meet) scenario.order.push_back(4);
+  }
+  const Execution execution(scenario);
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger).finish());
+  std::map<NodeId, Nanos> charged_ns;
+  Nanos all_ns = 0;
+  const BarrierId barrier{hash_name("world.split0.rank" + std::to_string(3 * of))};
+  for (const Record& record : ledger.logs().at(barrier).records) {
+    record.each_cause([&](const Cause& cause) {
+      if (cause.kind != CauseKind::op || cause.excess_ns() < 5 * kMilli) return;
+      all_ns += cause.excess_ns();
+      if (cause.charged_to_node()) charged_ns[cause.node] += cause.excess_ns();
+    });
+  }
+  return {charged_ns, all_ns};
+}
+
+TEST(SeldomWork, OfAWholeComponentIsNotHeldAgainstOtherComponents) {
+  for (const std::uint32_t components : {2, 3}) {
+    for (std::uint32_t of = 0; of < components; ++of) {
+      for (const std::uint32_t ranks_per_host : {9, 2}) {
+        SCOPED_TRACE(testing::Message() << components << ' ' << of << ' ' << ranks_per_host);
+        const auto [charged_ns, all_ns] = output_charges(components, ranks_per_host, of, 0);
+        EXPECT_EQ(charged_ns, (std::map<NodeId, Nanos>()));
+        EXPECT_NEAR(all_ns, 260 * kMilli, 30 * kMilli);
+        auto slow_ns = output_charges(components, ranks_per_host, of, 10 * kMilli).first;
+        EXPECT_NEAR(slow_ns[NodeId{4}], 200 * kMilli, 30 * kMilli);
+        EXPECT_EQ(slow_ns.size(), 1U);
+      }
+    }
+  }
+}
+
+// The third's figure is for tests/e2e/known/test_simulated_figures.py.
+TEST(SeldomWork, OfAWholeComponentIsNoRanksInItsOwnBarrierThoughAllMeet) {
+  EXPECT_EQ(output_charges(3, 9, 1, 0, true).first, (std::map<NodeId, Nanos>()));
+  RecordProperty("ranks_named", static_cast<int>(output_charges(3, 9, 2, 0, true).first.size()));
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

@@ -126,6 +126,18 @@ std::optional<ThreadState> state_of_short_runs(Rank& rank, Nanos work_ns, RunTim
   return std::nullopt;
 }
 
+// Of some ranks but their busiest. `sums` are of those that are not `idle`.
+PeerExcess seldom_votes(const LogHistogram& sums, std::uint64_t idle) {
+  const std::uint64_t working = std::max<std::uint64_t>(sums.runs(), 1) - 1;
+  PeerVotes votes;
+  votes.add(PeerVote::on_time(), working >= kEnoughPeers ? 0 : idle);
+  // A damaged message can hold any count.
+  const std::uint64_t listed = std::min<std::uint64_t>(working, kMaxNodes);
+  for (std::uint64_t place = 0; place < listed; ++place)
+    votes.add(PeerVote::lost(sums.nth_ns(place)));
+  return votes.excess();
+}
+
 }  // namespace
 
 std::uint64_t recent_median_ticks(const timeline::OpTotals& totals, std::uint64_t runs) {
@@ -160,6 +172,7 @@ void SeldomQuestion::encode(ByteWriter& out) const {
   }
   members.encode(out);
   on_path.encode(out);
+  outsider.encode(out);
   out.varint(generations);
 }
 
@@ -171,6 +184,7 @@ SeldomQuestion SeldomQuestion::decode(ByteReader& in) {
     question.charged_ns.insert({{in.node(), in.fixed<std::uint64_t>()}, read_seldom_ns(in)});
   question.members = NodeSet::decode(in);
   question.on_path = NodeSet::decode(in);
+  question.outsider = NodeSet::decode(in);
   question.generations = in.varint();
   return question;
 }
@@ -191,16 +205,19 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
     const Work work = tally.work_of(host.find(rank), from, to, answer.regular);
     if (work.sum_ns > answer.busiest.sum_ns) answer.busiest = work;
     const bool member = question.members.contains(rank);
+    const Group* component = member ? nullptr : host.find(rank).meetings().component();
+    const auto has_any = [&](const NodeSet& of) { return of.without(component->members) != of; };
+    const bool fellow = component != nullptr && has_any(question.outsider);
+    if (fellow) answer.fellows.add(rank);
     if (work.sum_ns > 0) {
       answer.sums.add(work.sum_ns);
-      if (!member) answer.others_sums.add(work.sum_ns);
+      (member ? answer.members_sums : answer.others_sums).add(work.sum_ns);
+      if (fellow) answer.fellows_sums.add(work.sum_ns);
     } else if (member) {
       ++answer.idle_members;
     } else {
       ++answer.idle_others;
-      const Group* component = host.find(rank).meetings().component();
-      if (component != nullptr && question.on_path.without(component->members) == question.on_path)
-        ++answer.idle_apart;
+      if (component != nullptr && !has_any(question.on_path)) ++answer.idle_apart;
     }
   }
   if (Work& work = answer.busiest; work.sum_ns > 0)
@@ -211,7 +228,10 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
 void SeldomAnswer::add(const SeldomAnswer& others) {
   if (others.busiest.sum_ns > busiest.sum_ns) busiest = others.busiest;
   sums.merge(others.sums);
+  members_sums.merge(others.members_sums);
   others_sums.merge(others.others_sums);
+  fellows_sums.merge(others.fellows_sums);
+  fellows.add(others.fellows);
   idle_apart += others.idle_apart;
   idle_members += others.idle_members;
   idle_others += others.idle_others;
@@ -220,18 +240,21 @@ void SeldomAnswer::add(const SeldomAnswer& others) {
 
 PeerExcess SeldomAnswer::peers(bool of_a_member) const {
   // What the members did after they had waited for another model is not that model's work.
-  const LogHistogram& like = of_a_member ? sums : others_sums;
-  const std::uint64_t working = std::max<std::uint64_t>(like.runs(), 1) - 1;
-  const std::uint64_t idle = working >= kEnoughPeers ? 0
-                             : of_a_member           ? idle_members
-                                           : idle_others - std::min(idle_apart, idle_others);
-  PeerVotes votes;
-  votes.add(PeerVote::on_time(), idle);
-  // A damaged message can hold any count.
-  const std::uint64_t listed = std::min<std::uint64_t>(working, kMaxNodes);
-  for (std::uint64_t place = 0; place < listed; ++place)
-    votes.add(PeerVote::lost(like.nth_ns(place)));
-  return votes.excess();
+  return of_a_member ? seldom_votes(sums, idle_members)
+                     : seldom_votes(others_sums, idle_others - std::min(idle_apart, idle_others));
+}
+
+PeerExcess SeldomAnswer::peers_of(NodeId rank, const NodeSet& members) const {
+  const bool member = members.contains(rank);
+  PeerExcess nearest;
+  if (member) {
+    nearest = seldom_votes(members_sums, idle_members);
+  } else if (fellows.contains(rank)) {
+    const std::uint64_t all = fellows.size();
+    nearest = seldom_votes(fellows_sums, all - std::min(fellows_sums.runs(), all));
+  }
+  const PeerExcess widest = peers(member);
+  return nearest.common_ns() > widest.common_ns() ? nearest : widest;
 }
 
 void SeldomAnswer::encode(ByteWriter& out) const {
@@ -242,7 +265,10 @@ void SeldomAnswer::encode(ByteWriter& out) const {
   out.zigzag(busiest.run_ns);
   out.u8(busiest.state ? raw(*busiest.state) + 1 : 0);
   sums.encode(out);
+  members_sums.encode(out);
   others_sums.encode(out);
+  fellows_sums.encode(out);
+  fellows.encode(out);
   out.varint(idle_members);
   out.varint(idle_others);
   out.varint(idle_apart);
@@ -255,6 +281,9 @@ SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
                        read_seldom_ns(in), read_seldom_ns(in), read_seldom_state(in)},
                       LogHistogram::decode(in),
                       LogHistogram::decode(in),
+                      LogHistogram::decode(in),
+                      LogHistogram::decode(in),
+                      NodeSet::decode(in),
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes)};

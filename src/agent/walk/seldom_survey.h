@@ -25,6 +25,7 @@ struct SeldomQuestion {
   std::map<std::pair<NodeId, std::uint64_t>, Nanos> charged_ns;  // What is a rank's cause already.
   NodeSet members;                                               // Of the barrier.
   NodeSet on_path;
+  NodeSet outsider;  // Of those that are no members, the one with most of the path, if any.
   std::uint64_t generations = 0;  // So far, that have ended at the same call.
 
   void encode(ByteWriter& out) const;
@@ -45,8 +46,11 @@ struct SeldomAnswer {
   };
 
   Work busiest;
-  LogHistogram sums;         // Of each rank that has run any of the ops,
-  LogHistogram others_sums;  // and of those of them that are no members.
+  LogHistogram sums;          // Of each rank that has run any of the ops,
+  LogHistogram members_sums;  // of those of them that are members,
+  LogHistogram others_sums;   // that are none,
+  LogHistogram fellows_sums;  // and that are `fellows`.
+  NodeSet fellows;            // The question's outsider and the rest of its component, but members.
   std::uint64_t idle_members = 0;
   std::uint64_t idle_others = 0;
   std::uint64_t idle_apart = 0;  // Of those, in a component that the path does not pass through.
@@ -59,6 +63,9 @@ struct SeldomAnswer {
   void add(const SeldomAnswer& others);
   // Of the ranks that the busiest is held against.
   [[nodiscard]] PeerExcess peers(bool of_a_member) const;
+  // Those, or else only the rank's own barrier or component, if that has more in common with it.
+  // Another model runs other code, so it cannot show that the rank was slow.
+  [[nodiscard]] PeerExcess peers_of(NodeId rank, const NodeSet& members) const;
 
   void encode(ByteWriter& out) const;
   static SeldomAnswer decode(ByteReader& in, const Placement& placement);

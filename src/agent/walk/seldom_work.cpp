@@ -31,10 +31,10 @@ struct SeldomShares {
   SeldomOps ops;
   double path_ns = 0;
   NodeSet ranks;
+  std::map<NodeId, SeldomAnswer::Work> by_rank;
   SeldomAnswer::Work busiest;
 
   SeldomShares(const PathShares& shares, auto wanted) {
-    std::map<NodeId, SeldomAnswer::Work> by_rank;
     for (const PathShare& share : shares.all()) {
       // A walk that has changed hosts has left its calls' names behind.
       if (share.path_ns < 1 || share.op.name().empty() || !wanted(share.op)) continue;
@@ -48,6 +48,15 @@ struct SeldomShares {
       work.add(share.op.hash(), static_cast<Nanos>(share.path_ns), std::llround(share.runs));
       if (work.sum_ns > busiest.sum_ns) busiest = work;
     }
+  }
+
+  // Empty if there is none.
+  [[nodiscard]] NodeSet busiest_outside(const NodeSet& members) const {
+    SeldomAnswer::Work most;
+    for (const auto& [rank, work] : by_rank) {
+      if (!members.contains(rank) && work.sum_ns > most.sum_ns) most = work;
+    }
+    return most.sum_ns > 0 ? NodeSet::of_range(most.rank, most.rank) : NodeSet();
   }
 
   [[nodiscard]] bool matter_in(double unexplained_ns) const {
@@ -242,8 +251,10 @@ std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual,
   if (!usual.known()) return nullptr;
   const SeldomShares seldom(shares, [&](const Label& op) { return !usual.has(op); });
   if (!seldom.matter_in(unexplained_ns(record))) return nullptr;
-  SeldomQuestion about{
-      .members = group_->members, .on_path = seldom.ranks, .generations = generations};
+  SeldomQuestion about{.members = group_->members,
+                       .on_path = seldom.ranks,
+                       .outsider = seldom.busiest_outside(group_->members),
+                       .generations = generations};
   for (const auto& [hash, op] : seldom.ops) {
     about.ops[hash] = {static_cast<std::uint64_t>(std::llround(op.runs)),
                        static_cast<Nanos>(op.path_ns)};
@@ -327,7 +338,7 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   if (moved_ns > 0 && whole_ns < std::max<double>(kLeastSeldomNs, moved_ns / 10)) return;
   const double scale = within_ns / (seldom.path_ns + waited_ns);
   const Blamed parts = split_excess(
-      {.excess_ns = busiest.sum_ns, .peers = answer.peers(group_->members.contains(busiest.rank))});
+      {.excess_ns = busiest.sum_ns, .peers = answer.peers_of(busiest.rank, group_->members)});
   const double charged_part = before_ns > 0 ? whole_ns / most_ns : scale;
   double own_ns = std::min(charged_part * static_cast<double>(parts.own_ns), whole_ns);
   // The ranks' times are estimates from their latest few runs.
