@@ -60,6 +60,22 @@ std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs, st
   return runs;
 }
 
+void count_seldom_runs_once(std::vector<CauseSum>& sums, const Cause& seldom,
+                            const Record& record) {
+  if (seldom.kind != CauseKind::op || seldom.typical_ns != 0) return;
+  const auto is_like = [&](const Cause& cause) { return same_culprit(cause, seldom); };
+  const auto known = std::ranges::find_if(sums, is_like, &CauseSum::cause);
+  if (known == sums.end()) return;
+  Cause& sum = known->cause;
+  record.each_cause([&](const Cause& late) {
+    if (!is_like(late) || late.typical_ns <= 0) return;
+    const Nanos twice_ns = std::clamp<Nanos>(sum.typical_ns, 0, late.typical_ns);
+    add_wrapping(sum.duration_ns, -twice_ns);
+    sum.typical_ns -= twice_ns;
+    sum.runs -= std::min({late.runs, seldom.runs, sum.runs - 1});
+  });
+}
+
 std::size_t rank_causes(std::vector<CauseSum>& sums) {
   std::ranges::stable_sort(sums, std::greater(), total_excess_ns);
   std::size_t listed = std::min(sums.size(), kMostListedCauses);

@@ -32,6 +32,9 @@ inline constexpr std::size_t kMostCulprits = 64;
 // Past `most`, the one with least excess is evicted and returned, which may be `runs` itself.
 std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs,
                                   std::size_t most = kMostCulprits);
+// For `seldom`, which is in `sums`, and charges runs for their typical time because the usual path
+// lacks them. If they are a cause of `record` for being late too, that time then counts once.
+void count_seldom_runs_once(std::vector<CauseSum>& sums, const Cause& seldom, const Record& record);
 // Puts the worst first, and returns how many a generation's record lists.
 std::size_t rank_causes(std::vector<CauseSum>& sums);
 // For a cause that has lost `usual_ns` of its excess, which its node has in every step. If its

@@ -210,6 +210,11 @@ void StepBuilder::add_piece(const Piece& piece) {
       if (!longest) cause.link.reset();
       add_cause(leg.causes, {cause});
     });
+    record->each_cause([&](const Cause& cause) {
+      // What seldom runs has no run's id.
+      if (cause.op_id == OpId{} && !lies_outside(*record, cause, piece.start_ns, piece.end_ns))
+        count_seldom_runs_once(leg.causes, cause, *record);
+    });
   }
 
   if (duration_ns <= longest_.duration_ns) return;

@@ -192,17 +192,6 @@ Nanos added_by_last_op_ns(const StepLeg& leg, const StepJudge::Facts& step) {
                                                                       : 0;
 }
 
-// A run that is a cause already, for having been late, is not counted twice.
-void add_to_run(std::vector<CauseSum>& causes, const Cause& more) {
-  const auto late = std::ranges::find_if(causes, [&](const CauseSum& sum) {
-    const Cause& known = sum.cause;
-    return same_culprit(known, more) && known.op_id == more.op_id && known.runs == 1 &&
-           more.runs == 1 && known.typical_ns >= more.excess_ns();
-  });
-  if (late == causes.end()) return void(add_cause(causes, {more}));
-  late->cause.typical_ns -= more.excess_ns();
-}
-
 void lower_excess(Cause& cause, Nanos to_ns) {
   if (to_ns < cause.excess_ns() / kLeastRemainderPart) to_ns = 0;
   if (cause.kind == CauseKind::op && cause.typical_ns > 0) {
@@ -434,8 +423,8 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       op.scope = scope;
       op.duration_ns = op.typical_ns + time_ns;
       if (time_ns <= 0) return;
-      if (added_ns > 0) return add_to_run(held.causes, op);
       add_cause(held.causes, {op});
+      if (!usual.has_on_path(op.op)) count_seldom_runs_once(held.causes, op, record);
     };
     add(CauseKind::op, CauseScope::node, parts.own_ns);
     add(CauseKind::op, CauseScope::all, parts.common_ns);
