@@ -5,6 +5,7 @@
 
 #include "query/charged_once.h"
 #include "query/coupling.h"
+#include "query/exact_stretches.h"
 #include "query/host_steps.h"
 #include "query/lead_in.h"
 #include "query/more_runs.h"
@@ -205,6 +206,33 @@ std::map<Who, std::vector<Spell>> spells_of_causes(const CriticalPath& path, Spa
   return spells;
 }
 
+// Of each one's causes in the generations of those steps. Its runs are those of its worst op in
+// each.
+struct CausedRuns {
+  double excess_ns = 0;
+  double runs = 0;
+};
+
+std::map<Who, CausedRuns> caused_runs(const BarrierSums& steps, By by) {
+  std::map<Who, CausedRuns> all;
+  const auto add = [&](const Record& record) {
+    std::map<Who, const Cause*> worst;
+    record.each_cause([&](const Cause& cause) {
+      if (by != By::op && !cause.charged_to_node()) return;
+      const Who who =
+          by == By::op ? who_is(cause.kind, cause.op) : who_is(*steps.source, cause.node, by);
+      const Cause& first = *worst.try_emplace(who, &cause).first->second;
+      CausedRuns& sum = all[who];
+      sum.excess_ns += static_cast<double>(cause.excess_ns());
+      if (cause.kind == first.kind && cause.op == first.op) sum.runs += cause.runs;
+    });
+  };
+  for (const ExactStretch& stretch : exact_stretches(*steps.source, steps.span))
+    Sweep{.level = kEntriesOnly, .walked_only = true, .saved = add}.run(stretch.source,
+                                                                        stretch.touched);
+  return all;
+}
+
 struct FurtherCharges {
   std::map<Who, std::vector<Charge>> charged;
   Nanos uncharged_ns = 0;  // How much of them is charged to no node, and in no step's causes.
@@ -222,6 +250,9 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
   const std::map<Who, Culprit> mains =
       by == By::op ? std::map<Who, Culprit>() : main_causes(path, sum.tallies, by);
   std::map<Who, std::vector<Spell>> spells = spells_of_causes(path, steps.span, by);
+  // Tallies count generations, which will do unless most of those hold several steps.
+  std::map<Who, CausedRuns> runs;
+  if (2 * steps.steps.saved > 3 * sum.steps.saved) runs = caused_runs(steps, by);
   // A step is dropped with any of its generations, and the others must not count in saved steps.
   const double kept =
       steps.steps.dropped == 0
@@ -240,7 +271,11 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
           kept * static_cast<double>(blame.steps),
           in_proportion({blame.first, blame.last + 1}, span, steps.span)},
          worst.kind});
-    charged[who].back().excess.cause_spells = std::move(spells[who]);
+    Charge& charge = charged[who].back();
+    charge.excess.cause_spells = std::move(spells[who]);
+    // A range may have only a part of its first and last generation.
+    charge.cause_runs =
+        std::round(runs[who].runs * charge.excess.excess_ns / std::max(runs[who].excess_ns, 1.0));
   }
   const Tallies known = sum_span(*steps.source, steps.span, Detail::without_chains).tallies;
   Nanos rest_ns = uncharged_ns(sum.tallies) - uncharged_ns(known);
@@ -304,7 +339,7 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
   const Nanos trifle_ns = cost.lost_ns / kTriflePart;
   if (cost.standing_ns + cost.drift_ns <= trifle_ns) return;
   std::map<std::uint64_t, double> runs;  // By op.
-  for (const auto& [barrier, excess, kind] : charges) {
+  for (const auto& [barrier, excess, kind, cause_runs] : charges) {
     const bool is_of_causes = excess.spells.empty() && !excess.drift;
     const Span span = excess.span.within(barrier->span);
     if (barrier->source != cost.source || span.empty() ||
@@ -320,15 +355,16 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
 
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
-  const auto& [barrier, largest, kind] = *std::ranges::max_element(
+  const Charge& main = *std::ranges::max_element(
       charges, {}, [](const Charge& one) { return one.excess.excess_ns; });
+  const auto& [barrier, largest, kind, cause_runs] = main;
   double all_ns = 0;
   double drift_ns = 0;
   double runs = 0;
   for (const Charge& charge : charges) {
     all_ns += charge.excess.excess_ns;
     drift_ns += charge.excess.drift ? charge.excess.excess_ns : 0;
-    runs += charge.excess.op == largest.op ? charge.excess.runs : 0;
+    runs += charge.excess.op == largest.op ? charge.runs() : 0;
   }
   const Nanos sum_ns = std::max<Nanos>(std::llround(all_ns) - known_ns, 0);
   cost.drift_ns = std::min<Nanos>(std::llround(drift_ns), sum_ns);
@@ -348,7 +384,7 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   cost.saved = barrier->steps.saved;
   cost.total_ns = barrier->steps.total_ns;
   const Culprit mean{kind, largest.node, largest.op,
-                     std::llround(largest.excess_ns / std::max(largest.runs, 1.0)), largest.scope};
+                     std::llround(largest.excess_ns / std::max(main.runs(), 1.0)), largest.scope};
   cost.blame = {cost.steps, cost.lost_ns, mean, largest.drift ? span.last() : span.from,
                 span.from,  span.last()};
 }
