@@ -1,11 +1,13 @@
 # longer-output-took-more-than-its-step
 
-Open. Found by a model testing the fixes after 0.4.0, which has it too.
+Fixed. Found by a model testing the fixes after 0.4.0, which has it too.
 
 **How it showed.** A periodic loop of output ops becomes slower. `why` says that the op took 206 ms in a step of 146. Its excess and scope are right.
 
-**Cause,** as inferred from the figures: the walk's cause and the seldom-run cause are of the same runs, and their durations are summed.
+**Cause.** The walk's cause has the runs' typical time and their excess, and the seldom-run cause has that typical time again, as its excess. `StepBuilder::add_piece` summed the two. So did `StepJudge::charge_long_ops`, for output with a sum of its own: one op of 130 ms read as 211 ms over two runs.
 
-**Not tried,** for lack of time.
+**Fix,** by a model. Both call `count_seldom_runs_once` in `src/blame/cause_sum.cpp`, which takes the typical time and the repeated runs out of the sum. It replaces `add_to_run`, which did that for one case. The excess stays, and stored runs gain too.
 
-**Test.** `test_output_that_has_grown_takes_no_longer_than_its_step` in `tests/e2e/known/test_mpi_models.py`, which is expected to fail.
+**Failed.** Taking off no more than the seldom-run cause's time left its jitter as the typical time: 21 us for an op of 80 ms. Applying the rule to every op that `charge_long_ops` charges took the right typical time from a usual op, in a stored run of 0.3.0.
+
+**Test.** `GrownOutput.HasEachOfItsRunsOnceInItsCause` in `tests/query/seldom_sums_test.cpp`.

@@ -1,11 +1,15 @@
 # named-steps-count-generations-as-runs
 
-Open. Found by a model testing 0.4.0.
+Fixed. Found by a model testing 0.4.0.
 
 **How it showed.** With `--step-at` on a halo exchange and a sum in every 25th step, a rank that is 5 ms slow in each of 400 steps reads as 124 ms a run in 16 steps. Its `lost_ns` is right.
 
-**Cause.** `generations_causes` in `src/query/top_costs.cpp` gives a count of generations as the runs. The tallies do not have the causes' own runs.
+**Cause.** `generations_causes` in `src/query/top_costs.cpp` gave a count of generations as the runs. The tallies do not have the causes' own runs.
 
-**Not tried,** for lack of time.
+**Fix,** by a model. Where steps outnumber generations by half, the runs are read from the generations' causes. They count only in a row that is mostly usual excess, so a row of single delays keeps its steps. The case now reads 400 steps and 5.2 ms a run, and a rank that is slow from step 201 on has 193 steps for 9. A one-off delay, and one in every fifth step, read as before.
 
-**Test.** `test_a_rank_that_is_slow_in_every_named_step_has_them_all_counted` in `tests/e2e/known/test_mpi_models.py`, which is expected to fail.
+**Cost.** `top` reads such a run's walked generations once more.
+
+**Not built.** Scaling by the steps in a generation would spread one delay over all of them.
+
+**Test.** `NamedSteps.EachCountsForARankThatIsSlowInIt` in `tests/query/seldom_sums_test.cpp`.

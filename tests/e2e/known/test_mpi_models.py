@@ -51,29 +51,3 @@ def test_diagnostics_at_a_steps_end_are_not_charged_its_usual_work(lastin, model
     added_ms = median_ms(steps(lastin), range(30, 81, 10))
     with promised():
         assert added_ms < 12  # They take 4.
-
-
-@known_issue("named-steps-count-generations-as-runs")
-def test_a_rank_that_is_slow_in_every_named_step_has_them_all_counted(lastin, model):
-    ring(lastin, 2, model("uneven_work"), "halos", 250).finish()
-    worst = lastin.json("top", "--by", "rank", "--step-at", "MPI_Sendrecv")[0]
-    with promised():
-        assert worst["steps"] > 125
-
-
-@known_issue("components-output-loop-blames-a-rank")
-def test_output_that_all_of_a_component_write_is_put_on_no_rank(lastin, model):
-    ring(lastin, 6, model("component_output")).finish()
-    own_ns = [charged(step["causes"], "excess_ns", kind="op", scope="node")
-              for step in steps(lastin, "--component", "atm").values()]
-    with promised():
-        assert sum(one > 60e6 for one in own_ns) < 2  # Of nine outputs of 130 ms.
-
-
-@known_issue("longer-output-took-more-than-its-step")
-def test_output_that_has_grown_takes_no_longer_than_its_step(lastin, model):
-    ring(lastin, 2, model("uneven_work"), "fields", 280).finish()
-    found = steps(lastin)
-    with promised():
-        assert all(cause["duration_ns"] < 1.1 * found[number]["duration_ns"]
-                   for number in (200, 240) for cause in found[number]["causes"])

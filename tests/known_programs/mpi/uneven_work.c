@@ -44,18 +44,6 @@ static void blocks(int step) {
   nap(2000);
 }
 
-// Output of all ranks, which is slower from step 200 on.
-static void fields(int step) {
-  lastin_step(step);
-  for (int field = 0; step % 40 == 0 && field < 10; ++field) {
-    nap(CONTROL || step >= 200 ? 13000 : 8000);
-    halo();
-  }
-  nap(7000);
-  halo();
-  nap(5000);
-}
-
 // The step's sum lies in the midst of its work.
 static void diagnostics(int step) {
   if (CONTROL) lastin_step(step);
@@ -71,25 +59,15 @@ static void diagnostics(int step) {
   }
 }
 
-// Rank 1 is always slow, and few steps have a sum.
-static void halos(int step) {
-  nap(rank == 1 ? 15000 : 10000);
-  halo();
-  if (CONTROL || step % 25 == 0) sum_over(MPI_COMM_WORLD);
-}
-
 int main(int argc, char** argv) {
   INIT();
   for (int step = 1; step <= atoi(argv[2]); ++step) {
     if (strcmp(argv[1], "diagnostics") == 0) {
       diagnostics(step);
-    } else if (strcmp(argv[1], "halos") == 0) {
-      halos(step);
     } else {
       if (strcmp(argv[1], "radiation") == 0) radiation(step);
       if (strcmp(argv[1], "writers") == 0) writers(step);
       if (strcmp(argv[1], "blocks") == 0) blocks(step);
-      if (strcmp(argv[1], "fields") == 0) fields(step);
       sum_over(MPI_COMM_WORLD);
     }
   }
