@@ -24,7 +24,7 @@ import pytest
 FOLDER = Path(__file__).resolve().parent / "known"
 README = FOLDER.parents[2] / "README.md"
 
-TRIES = 3
+TRIES = 10
 CONTROL = int(os.environ.get("LASTIN_CONTROL", 0))
 
 marked = set()

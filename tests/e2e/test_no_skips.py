@@ -44,8 +44,8 @@ def test_pytest(lastin, source, passes):
     ("known", "known_issue('a')", "with promised(): {}['a']", False),
     ("known", "known_issue('a')", "pytest.skip('no')", False),
     ("known", "known_issue('a')", "pytest.xfail('no')", False),
-    ("known", "known_issue('a')", "with promised(): assert next(tries) != 3", True),
-    ("known", "known_issue('a')", "with promised(): assert next(tries) != 4", False),
+    ("known", "known_issue('a')", "with promised(): assert next(tries) != 10", True),
+    ("known", "known_issue('a')", "with promised(): assert next(tries) != 11", False),
     ("known", "known_issue('a')", "assert next(tries) != 2", False),
     ("known", "pytest.mark.xfail", "with promised(): assert False", False),
     (".", "known_issue('a')", "with promised(): assert False", False),
@@ -56,7 +56,7 @@ def test_only_the_promise_of_a_known_issue_may_fail(lastin, folder, mark, body, 
     for name in "conftest.py", "known_issues.py", "left_out.py":
         shutil.copy(E2E / name, tests)
     (tests / folder / "test_a.py").write_text(
-        "import pytest\nfrom known_issues import *\ntries = iter(range(1, 9))\n"
+        "import pytest\nfrom known_issues import *\ntries = iter(range(1, 99))\n"
         f"@{mark}\ndef test_a(lastin):\n  {body}")
     assert (status_of(lastin, sys.executable, "-B", "-m", "pytest", tests) == 0) == passes
 

@@ -20,7 +20,7 @@ def test_a_stop_in_the_look_up_of_a_call_is_the_ranks(lastin, model):
 
 @known_issue("cause-and-link-differ-on-the-usual")
 def test_one_run_of_an_op_has_one_usual_time_in_a_steps_cause_and_chain(lastin, model):
-    for _ in range(30):  # In many jobs it does not show.
+    for _ in range(10):  # In many jobs it does not show.
         step = odd_step(lastin, model, "joined" if CONTROL else "many-sums")
         usual_ns = [(cause["typical_ns"], step["chain"][cause["link"]]["typical_ns"])
                     for cause in step["causes"][:1]

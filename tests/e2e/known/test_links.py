@@ -13,15 +13,14 @@ def test_a_sender_to_a_hub_that_is_slow_from_the_start_is_named(lastin, model):
     hosts = Cluster(lastin, 4)
     if not CONTROL:
         throttle(hosts[2])
-    for _ in range(1 if CONTROL else 3):  # In some jobs it does not show.
-        job = hosts.start(model("hub"), 400, 300_000)
-        if CONTROL:
-            job.says("step 50")
-            throttle(hosts[2])
-        job.finish()
-        named = links(lastin, 2)
-        with promised():
-            assert any("n3" in row["hosts"] for row in named)
+    job = hosts.start(model("hub"), 400, 300_000)
+    if CONTROL:
+        job.says("step 50")
+        throttle(hosts[2])
+    job.finish()
+    named = links(lastin, 2)
+    with promised():
+        assert any("n3" in row["hosts"] for row in named)
 
 
 @known_issue("background-transpose-blames-a-link")
@@ -29,8 +28,7 @@ def test_halos_that_queue_behind_a_transpose_make_no_link_slow(lastin, model):
     hosts = Cluster(lastin, 3)
     for host in range(3):  # The slowest network that counts as healthy.
         throttle(hosts[host], "1gbit")
-    for _ in range(3):  # In some jobs it does not show.
-        hosts.start(model("background_transpose")).finish()
-        named = links(lastin, 0.02)
-        with promised():
-            assert named == []
+    hosts.start(model("background_transpose")).finish()
+    named = links(lastin, 0.02)
+    with promised():
+        assert named == []
