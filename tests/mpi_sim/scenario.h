@@ -70,6 +70,7 @@ struct Delay {
   Nanos length_ns = 0;
   bool by_the_probe = false;  // The extra work is lastin's own.
   bool preempted = false;     // In place of a stop, another program has the core.
+  std::uint32_t turns = 1;    // In so many parts, as where a rank yields its core while it waits.
 };
 
 // A host whose messages to or from others are slow, in some calls.

@@ -127,7 +127,7 @@ void ScriptedProbe::lose_core(bool inside) {
   if (delay->kind == DelayKind::extra_work) return;
   lost_ns_ += clock_.local(span.to) - clock_.local(span.from);
   const bool preempted = delay->preempted || delay->kind == DelayKind::preempted_at_work;
-  ++(preempted ? switches_.forced : switches_.voluntary);
+  (preempted ? switches_.forced : switches_.voluntary) += delay->turns;
 }
 
 void ScriptedProbe::plan(const Statement& statement) {
