@@ -20,6 +20,6 @@ The history solver, pinned to three cores, with a spinner beside one peer. Besid
 
 **Tests.** `AgentWalk.APeerThatHasEndedItsExchangeDoesNotHoldUpAnothers` failed without the fix, for both peers, on one host and on three. `SolePause.IsAPeersThatHasEndedItsPartOnlyIfItWasStopped` holds who is still named.
 
-**Not covered.** A peer whose end was nonblocking counts as needed, since a brief wait does not record what it ended.
+**Not covered.** A peer whose end was nonblocking [still counts as needed](nonblocking-peer-is-charged-after-its-wait.md).
 
 **Wrong guess.** That crowded cores alone show it. With plain spinners, or other jobs as the load, 12 of 13 runs had no such charge.

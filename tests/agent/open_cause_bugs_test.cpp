@@ -74,6 +74,26 @@ TEST(OpenCauseBugs, ADelayInAShortStepOfALongCycle) {
   RecordProperty("charged_us", charges(3, 4).to_ranks_us);
 }
 
+// Rank 0 yields its core in its wait, and is slow to get it back. Rank 1 has ended its own
+// exchange.
+TEST(OpenCauseBugs, APeerOfANonblockingExchange) {
+  const auto charged_rank = [](bool peer_loses_its_core) {
+    Scenario scenario{.ranks = 3, .ranks_per_host = 3, .steps = 200};
+    scenario.step = {
+        {Verb::post, 200 * kMicro}, {Verb::waitall, kMicro}, {Verb::allreduce, 200 * kMicro}};
+    scenario.delays = {{3 * 150 + 1, 0, DelayKind::stopped_leaving, 5 * kMilli, false, true, 40}};
+    if (peer_loses_its_core)
+      scenario.delays.push_back(
+          {3 * 150 + 2, 1, DelayKind::stopped_entering, 4'500 * kMicro, false, true});
+    const Execution execution(scenario);
+    Ledger ledger;
+    EXPECT_TRUE(Job(execution, ledger).finish());
+    return static_cast<int>(raw(ledger.world().records.at(150).cause.value().node));
+  };
+  EXPECT_EQ(charged_rank(false), 0);
+  RecordProperty("charged_rank", charged_rank(true));
+}
+
 // The largest tile takes twice its usual time.
 TEST(OpenCauseBugs, ADelayAmongVeryUnequalTiles) {
   const auto charges = [](std::array<Nanos, 4> tiles_ms) {
