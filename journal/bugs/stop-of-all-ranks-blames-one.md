@@ -13,14 +13,19 @@ A stop is common only if every peer is known to have been stopped. A watchdog le
 looking at its thread just then, or an alarm is due. One such rank was enough, and the odds grow with the ranks. The fall-back in
 `Ranks::halted_ns` held only if the agent had been absent too.
 
+With that mended, 3 of 90 stops were still wrong. The path's rank had been stopped in a call that awaited no other rank, there a message to
+itself, so nobody was asked. The first guess for these, a note that came too late for `was_continued`, was not borne out.
+
 ## Fix
 
 In a turn in which none of its ranks has written, the agent asks the kernel whether they are all stopped, and keeps those periods.
 The first rank that is not ends the search. So a host in a long op costs one read of `/proc` every 40 ms, and a busy one nothing.
 
+If a call had no peer to ask, and all ranks of its host were stopped meanwhile, the walk asks the whole job.
+
 ## Test
 
-`StopOfAll` in `tests/agent/stop_of_all_test.cpp`. Its second case holds the opposite: a stop of one rank or host is still theirs, whether
+`StopOfAll` in `tests/agent/stop_of_all_test.cpp`. It also holds the opposite: a stop of one rank or host is still theirs, whether
 the others spin or sleep.
 
 ## What lost

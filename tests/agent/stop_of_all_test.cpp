@@ -19,14 +19,14 @@ Scenario job_to_stop(std::uint64_t seed) {
   return scenario;
 }
 
-// The ranks from `first` on are stopped. The last is then at work, and the others in their call.
+// The ranks from `first` on are stopped. All but the last are then in their call.
 // Gives those that are charged for much of it.
-std::vector<NodeId> charged_for_stop(Scenario scenario, std::uint32_t first) {
+std::vector<NodeId> charged_for_stop(Scenario scenario, std::uint32_t first,
+                                     DelayKind of_last = DelayKind::stopped_at_work) {
   const Nanos stop_ns = 500 * kMilli + sim::Random(scenario.conditions.seed).up_to(kSecond);
   for (std::uint32_t rank = first; rank <= kLastRank; ++rank) {
     scenario.delays.push_back(
-        {kStoppedCall, rank,
-         rank == kLastRank ? DelayKind::stopped_at_work : DelayKind::stopped_entering, stop_ns});
+        {kStoppedCall, rank, rank == kLastRank ? of_last : DelayKind::stopped_entering, stop_ns});
   }
   const Execution execution(scenario);
   const auto is_stopped = [&](std::uint32_t rank, SimTime now) {
@@ -37,8 +37,8 @@ std::vector<NodeId> charged_for_stop(Scenario scenario, std::uint32_t first) {
   EXPECT_TRUE(Job(execution, ledger, {.is_stopped = is_stopped}).finish());
   EXPECT_EQ(ledger.world().records.size(), scenario.steps);
   std::vector<NodeId> charged;
-  for (const std::uint32_t generation : {kStoppedCall, kStoppedCall + 1}) {
-    ledger.world().records.at(generation).each_cause([&](const Cause& cause) {
+  for (const Record& record : ledger.world().records) {
+    record.each_cause([&](const Cause& cause) {
       if (cause.charged_to_node() && cause.excess_ns() > stop_ns / 4) charged.push_back(cause.node);
     });
   }
@@ -64,6 +64,20 @@ TEST(StopOfAll, IsNotMadeOfOneRankOrHostWhosePeersSpinOrSleep) {
     const NodeId first = scenario.agent(scenario.hosts() - 1);
     scenario.uneven_ns[{kStoppedCall, kLastRank}] = kMilli;
     EXPECT_THAT(charged_for_stop(scenario, raw(first)), testing::ElementsAre(testing::Ge(first)));
+  }
+}
+
+TEST(StopOfAll, IsToldFromAHostsInACallThatAwaitsNoOtherRank) {
+  constexpr DelayKind kInCall = DelayKind::stopped_entering;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = job_to_stop(seed);
+    scenario.step.insert(scenario.step.begin(), {Verb::sendrecv, kMilli, 0, 0});
+    scenario.sleeps_in_waits = seed >= 4;
+    EXPECT_THAT(charged_for_stop(scenario, 0, kInCall), testing::IsEmpty());
+    const NodeId first = scenario.hosts() > 1 ? scenario.agent(scenario.hosts() - 1) : NodeId{1};
+    EXPECT_THAT(charged_for_stop(scenario, raw(first), kInCall),
+                testing::ElementsAre(testing::Ge(first)));
   }
 }
 

@@ -440,8 +440,26 @@ void Walker::do_without_answer(Wait& wait) {
 }
 
 bool Walker::on_answer(Wait& wait, const Answer& answer) {
-  if (wait.question.about == About::peers) return on_peers(wait, answer.peers), true;
-  if (wait.question.about != About::posts) return on_absences(wait, answer);
+  Question& question = wait.question;
+  if (question.about == About::peers) {
+    if (!wait.call.call) return on_peers(wait, answer.peers), true;
+    question.awaited.clear();
+    return on_absences(wait, {.some_ran = !answer.peers.all_stopped(), .some_stopped = true});
+  }
+  if (question.about != About::posts) {
+    const auto was_halted = [&](Rank& rank) {
+      return !rank.lanes().empty() &&
+             ranks_.halted_ns(rank.lanes()[0], wait.released, wait.call.to) > 0;
+    };
+    if (answer.some_ran || answer.some_stopped || !std::ranges::all_of(ranks_.all(), was_halted))
+      return on_absences(wait, answer);
+    // The call awaited no other rank, so none has told whether the whole job was stopped.
+    question.about = About::peers;
+    question.awaited = {{Action::progress, 0, &world_}};
+    question.peers = Peers::Question::about(*wait.op, wait.call.to - wait.released, wait.walk.since,
+                                            wait.walk.triggered);
+    return ask(wait);
+  }
   wait.forgotten = answer.forgotten;
   wait.lead = answer.lead;
   if (wait.lead) wait.released = std::clamp(wait.lead->cursor.time, wait.released, wait.call.to);
