@@ -301,11 +301,13 @@ def test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves(
     with suspended(doomed):
         kill_all(doomed)
     if new_keeper:  # Which no collector is left to name.
-        [agent] = [one for one in here if one.info["name"] == "lastin-agent"]
-        agent.parent().kill()
-        wait_until(lambda: {"lastin-keeper", "lastin-agent"} <= {
-            one.info["name"] for one in processes_on(host) if one not in here},
-            what="a new keeper and its agent")
+        # The standby takes over. ThreadSanitizer would end the fork of an agent that did.
+        old = [one for one in here if one.info["name"] in ("lastin-keeper", "lastin-agent")]
+        assert len(old) == 2
+        with suspended(old):
+            kill_all(old)
+        wait_until(lambda: any(one.info["name"] == "lastin-agent" and one not in old
+                               for one in processes_on(host)), what="the new keeper's agent")
     kill_all(one for one in here if one.info["name"].startswith("edges")
              and one.environ()["OMPI_COMM_WORLD_RANK"] == "0")
     time.sleep(5)  # A collector's last status counts for 4 s.
