@@ -13,3 +13,5 @@ Fixed by a model. Found by another, testing the fix of [finalize-in-a-handler-ha
 **Left.** Open MPI can hang here alone, and with threads so can UCX. The tight loop hung in 7 of 60 jobs with the fix and 3 of 60 alone, each time as the library closed a connection.
 
 **Test.** `test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none[locked]` in `tests/e2e/test_mpi_harmless.py`, whose signal always comes under that lock.
+
+**A bug in the fix.** A model that tested it stopped the agent first. No rank was then let off, and the job hung in 9 of 9 tries, where it had ended before. Now a rank continues its helpers when it stays out of the meeting, and every 1.5 s while it waits in it. `test_a_stopped_agent_does_not_hold_up_an_interrupted_rank` holds that. An agent that a debugger holds still keeps such a job waiting.

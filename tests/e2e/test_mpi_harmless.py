@@ -43,14 +43,39 @@ def test_a_handler_that_finalizes_inside_a_call_ends_the_job(lastin, transport):
     assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
 
 
+@pytest.fixture
+def interrupts(lastin, monkeypatch):
+    for name, value in (("pml", "ob1"), ("btl", "self,tcp"), ("btl_tcp_if_include", "lo")):
+        monkeypatch.setenv(f"OMPI_MCA_{name}", value)
+    return build_plain(lastin.folder / "program", "interrupts_a_call.c", "-D_GNU_SOURCE",
+                       "-rdynamic")
+
+
 @pytest.mark.parametrize("case", ["late", "jump", "locked"])
-def test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none(lastin, case):
-    program = build_plain(lastin.folder / "program", "interrupts_a_call.c", "-D_GNU_SOURCE",
-                          "-rdynamic")
-    over_tcp = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,tcp",
-                "OMPI_MCA_btl_tcp_if_include": "lo"}
-    record(lastin, OPENMPI, 2, program, case, timeout=60, env={**os.environ, **over_tcp})
+def test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none(lastin, interrupts, case):
+    record(lastin, OPENMPI, 2, interrupts, case, timeout=60)
     assert len(saved(lastin)) == 20
+
+
+def test_an_interrupted_rank_that_finalizes_alone_leaves_the_agent_to_the_others(
+        lastin, interrupts, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_async_mpi_finalize", "1")
+    done = record(lastin, OPENMPI, 2, interrupts, "parted", timeout=60)
+    assert "recording has stopped" not in done.stderr
+    assert len(saved(lastin)) == 20
+
+
+def test_a_stopped_agent_does_not_hold_up_an_interrupted_rank(lastin, interrupts):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, interrupts, "jump", "go"))
+    wait_for_saved(lastin, 10)
+    agent = agent_of(ranks_of(job, interrupts.name)[0])
+    agent.suspend()
+    try:
+        (lastin.folder / "go").touch()
+        assert job.wait(timeout=60) == 0
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            agent.resume()
 
 
 def test_a_caught_error_calls_off_no_last_meeting(lastin):

@@ -22,6 +22,8 @@ struct OpenMpiComponent {
 };
 [[gnu::weak, gnu::visibility("default")]] extern const OpenMpiComponent open_mpis_layer asm(
     "mca_pml_base_selected_component");
+[[gnu::weak, gnu::visibility("default")]] extern const bool open_mpi_finalizes_alone asm(
+    "ompi_async_mpi_finalize");
 
 namespace {
 
@@ -73,6 +75,10 @@ bool LastMeetings::may_have_later_callbacks() {
   return kSomeMayStayAway || called_back_last() == MPI_COMM_SELF;
 }
 
+bool LastMeetings::library_has_none() {
+  return &open_mpi_finalizes_alone != nullptr && open_mpi_finalizes_alone;
+}
+
 // Fortran's attributes pass no wrapper, so all keys are tried. Open MPI numbers them in a row.
 bool LastMeetings::has_later_callbacks() const {
   if (!kSomeMayStayAway) return has_delete_callbacks();
@@ -103,7 +109,9 @@ void LastMeetings::announce(Arrival arrival) {
   if (!kSomeMayStayAway) return;
   // It may hold a lock that its message would need. Then only its agent tells the others.
   broken_ = arrival == Arrival::in_call && sends_under_plain_locks() && !agent_has_gone();
-  if (broken_) return;
+  // Without the library's own meeting, ranks that were let off are no longer there to be sent to.
+  broken_ = broken_ || (library_has_none() && process.segment->some_rank_left != 0);
+  if (broken_) return continue_agent();
   announced_ = true;
   // Ranks whom their agent lets off still do their part, so a later one may see this end. The
   // result tells it not to wait for them, nor to send what none will take.
@@ -118,10 +126,13 @@ void LastMeetings::announce(Arrival arrival) {
 // hears of that. Without one, the library's own last meeting stands in after the node timeout.
 bool LastMeetings::await_all_ranks() {
   constexpr int kBetweenLooksMs = 100;
+  constexpr int kLooksBeforeContinuing = 15;  // A keeper that would replace it has done so by then.
   const double given_s = std::strtod(setting("LASTIN_NODE_TIMEOUT"), nullptr);
   const double timeout_ms = 1'000 * (given_s > 0 ? given_s : kUsualNodeTimeoutS);
   Waited waited;
-  for (int done = 0; !await_request(request_, kBetweenLooksMs);) {
+  for (int done = 0, looks = 1; !await_request(request_, kBetweenLooksMs); ++looks) {
+    // A stopped agent lets no rank off.
+    if (looks % kLooksBeforeContinuing == 0) continue_agent();
     const bool failed = request_ == MPI_REQUEST_NULL ||
                         PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS;
     if (failed) return false;

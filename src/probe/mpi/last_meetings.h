@@ -49,6 +49,8 @@ class LastMeetings {
   [[nodiscard]] bool has_later_callbacks() const;
   // The same on all ranks.
   static bool may_have_later_callbacks();
+  // Whether the library has been told to hold no last meeting of its own.
+  static bool library_has_none();
   // As far as this rank has heard.
   [[nodiscard]] bool has_dead_rank() const;
   void finish();

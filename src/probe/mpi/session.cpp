@@ -325,8 +325,9 @@ void after_finalize() {
   // The library's own last meeting has stood in for ours.
   if (!(LastMeetings::kSomeMayStayAway || callbacks_go_on) || stage != Stage::finalizing) return;
   const AgentEnd end = finish_recording();
-  // The agent may only be waiting for a rank that is still in such a callback.
-  if (callbacks_go_on && end == AgentEnd::hung && !agent_is_held()) return detach();
+  // The agent may only be waiting for a rank that is still in such a callback, or has yet to come.
+  const bool others_go_on = callbacks_go_on || LastMeetings::library_has_none();
+  if (others_go_on && end == AgentEnd::hung && !agent_is_held()) return detach();
   if (end != AgentEnd::orderly && leads_host) report_lost_agent(end);
   part_from_agent(end);
 }

@@ -3,7 +3,10 @@
  *   late    Rank 0 finalizes in the handler. Rank 1 comes once that has gone on to the library's
  *           own last meeting, and fails if it sends a message, which none would take.
  *   jump    Rank 0's handler jumps out of the transport, which then moves no message.
- *   locked  With threads, each finalizes in a handler that has interrupted its send. */
+ *   locked  With threads, each finalizes in a handler that has interrupted its send.
+ *   parted  As late, where the library holds no last meeting. Rank 1 comes once rank 0 has
+ *           finalized, and fails if it sends anything.
+ * With a second argument, they wait for a file of that name after the steps. */
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <mpi.h>
@@ -15,13 +18,14 @@
 
 #define NEXT(name) ((__typeof__(&(name)))dlsym(RTLD_NEXT, #name))
 
-static int late, jump, locked;
+static int late, jump, locked, parted;
 static _Thread_local volatile int armed, interrupted, must_not_send;
 static sigjmp_buf back;
 
 static void on_warning(int number) {
   if (jump) siglongjmp(back, 1);  // NOLINT(bugprone-signal-handler): programs do this.
   MPI_Finalize();                 // NOLINT(bugprone-signal-handler)
+  if (parted) close(creat("parted", 0600));
   _exit(0);
 }
 
@@ -44,8 +48,8 @@ int opal_progress(void) {
 /* A message's second part has its tag as the third word. A collective's is negative. */
 ssize_t writev(int file, const struct iovec* parts, int count) {
   if (locked) interrupt();
-  if (must_not_send && count > 1 && parts[1].iov_len >= 12 && ((int*)parts[1].iov_base)[2] == 0)
-    _exit(3);
+  const int has_tag = must_not_send && count > 1 && parts[1].iov_len >= 12;
+  if (has_tag && (parted || ((int*)parts[1].iov_base)[2] == 0)) _exit(3);
   return NEXT(writev)(file, parts, count);
 }
 
@@ -54,15 +58,18 @@ int main(int argc, char** argv) {
   late = strcmp(argv[1], "late") == 0;
   jump = strcmp(argv[1], "jump") == 0;
   locked = strcmp(argv[1], "locked") == 0;
+  parted = strcmp(argv[1], "parted") == 0;
   MPI_Init_thread(&argc, &argv, locked ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &threading);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   signal(SIGUSR1, on_warning);
   for (int step = 0; step < 20; ++step) MPI_Barrier(MPI_COMM_WORLD);
+  while (argc > 2 && access(argv[2], F_OK) != 0) usleep(1000);
   if (sigsetjmp(back, 1) != 0) return MPI_Finalize();
   armed = locked || rank == 0;
   if (locked) MPI_Send(NULL, 0, MPI_INT, 1 - rank, 1, MPI_COMM_WORLD);
   if (armed) MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   while (late && access("gone-on", F_OK) != 0) usleep(1000);
-  must_not_send = late;
+  while (parted && access("parted", F_OK) != 0) usleep(1000);
+  must_not_send = late || parted;
   return MPI_Finalize();
 }
