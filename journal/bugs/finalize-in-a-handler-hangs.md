@@ -14,7 +14,7 @@ The standard does not allow that in a handler, but programs do it.
 | Way | Why not |
 | --- | --- |
 | A time limit for such a rank | The others would still wait for it. |
-| It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. It was [built later](finalize-in-a-handler-still-hangs.md) for threads. |
+| It does not begin the meeting | Where its messages do move, the job would need its agents, and today it does not. It was [built later](finalize-in-a-handler-still-hangs.md) for a rank that holds a lock. |
 
 **A bug in the fix.** At first any call that seemed to be under way counted. A model that tested it found that a caught error then cost a late rank 5 s, which `test_a_caught_error_calls_off_no_last_meeting` now holds. So the stack had to show a signal too, which [missed a jump](finalize-after-a-jump-hangs.md) and [left the 5 s](regress-finalize-in-a-handler-costs-5-s.md) for a real signal.
 

@@ -6,12 +6,17 @@ Fixed by a model. Found by another, testing the fix of [finalize-in-a-handler-ha
 
 **Cause.** The signal came while Open MPI held a connection's lock. lastin's first meeting then sent on that connection, and the thread waited for itself.
 
-**Fix.** With threads and the layer `ob1`, a rank whose call was interrupted does not begin the meeting. Its agent lets the others off. `ob1` drops their messages in silence. UCX would [warn of them](regress-finalize-in-a-handler-costs-5-s.md), so there the rank takes part as before, and so does one whose agent has gone.
+**Fix.** With threads, a rank whose stack shows that it was interrupted in `mca_btl_tcp_endpoint_send` does not begin the meeting. Its agent lets the others off.
 
-**Cost.** Such a job ends about 0.1 s later. If another host's agent is gone or out of reach, its ranks wait for the node timeout, even where messages would have moved. The probe reads the layer's name from a variable of Open MPI's, whose layout is the same in 4.1 and 5.0.
+**Cost.** Such a job ends about 0.1 s later, and needs its agents for that.
 
-**Left.** Open MPI can hang here alone, and with threads so can UCX. The tight loop hung in 7 of 60 jobs with the fix and 3 of 60 alone, each time as the library closed a connection.
+**Left.** After a jump the stack shows no such send. Open MPI can hang here alone, and with threads so can UCX. The tight loop hung in 4 of 45 jobs with the fix and 3 of 60 alone, each time as the library closed a connection.
 
 **Test.** `test_a_rank_that_finalizes_after_an_interrupted_call_holds_up_none[locked]` in `tests/e2e/test_mpi_harmless.py`, whose signal always comes under that lock.
 
-**A bug in the fix.** A model that tested it stopped the agent first. No rank was then let off, and the job hung in 9 of 9 tries, where it had ended before. Now a rank continues its helpers when it stays out of the meeting, and every 1.5 s while it waits in it. `test_a_stopped_agent_does_not_hold_up_an_interrupted_rank` holds that. An agent that a debugger holds still keeps such a job waiting.
+**A first fix was too wide.** Any interrupted rank stayed out of the meeting, if it had threads and the layer `ob1`. Jobs whose messages would have moved then needed their agents, and a model that tested it hung them in two ways.
+
+| Trigger | Hung | What changed |
+| --- | --- | --- |
+| The agent is stopped | 9 of 9 | A rank also continues its helpers when it stays out, and every 1.5 s while it waits. `test_a_stopped_agent_does_not_hold_up_an_interrupted_rank` holds that. |
+| The recording has stopped, on several hosts | 10 of 10 | Only the narrower rule. Agents then pass no word on, so a job whose messages do not move still waits. |

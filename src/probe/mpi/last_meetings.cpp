@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "probe/mpi/agent_link.h"
+#include "probe/mpi/nesting.h"
 #include "probe/mpi/process.h"
 #include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/stand_ins.h"
@@ -15,13 +16,6 @@ namespace lastin::mpi {
 [[gnu::weak, gnu::visibility("default")]] int get_failed(MPI_Comm comm, MPI_Group* failed) asm(
     "PMPIX_Comm_get_failed");
 
-// Open MPI's chosen layer for messages. Its name follows three versions and two other names.
-struct OpenMpiComponent {
-  std::array<char, 84> before_name;
-  std::array<char, 64> name;
-};
-[[gnu::weak, gnu::visibility("default")]] extern const OpenMpiComponent open_mpis_layer asm(
-    "mca_pml_base_selected_component");
 [[gnu::weak, gnu::visibility("default")]] extern const bool open_mpi_finalizes_alone asm(
     "ompi_async_mpi_finalize");
 
@@ -45,13 +39,11 @@ MPI_Comm called_back_last() {
   return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
 }
 
-// With threads, ob1 sends under locks that a thread cannot take twice. It also drops messages that
-// none takes in silence, whereas UCX prints a warning for each.
-bool sends_under_plain_locks() {
+// With threads, Open MPI sends over TCP under a lock that a thread cannot take twice.
+bool holds_a_connections_lock() {
   int threading = MPI_THREAD_SINGLE;
   PMPI_Query_thread(&threading);
-  return threading != MPI_THREAD_SINGLE && &open_mpis_layer != nullptr &&
-         std::string_view(open_mpis_layer.name.data()) == "ob1";
+  return threading != MPI_THREAD_SINGLE && is_called_from("mca_btl_tcp_endpoint_send");
 }
 
 }  // namespace
@@ -107,8 +99,8 @@ bool LastMeetings::has_dead_rank() const {
 
 void LastMeetings::announce(Arrival arrival) {
   if (!kSomeMayStayAway) return;
-  // It may hold a lock that its message would need. Then only its agent tells the others.
-  broken_ = arrival == Arrival::in_call && sends_under_plain_locks() && !agent_has_gone();
+  // Its message would wait for that lock for good, so only its agent can tell the others.
+  broken_ = arrival == Arrival::in_call && holds_a_connections_lock();
   // Without the library's own meeting, ranks that were let off are no longer there to be sent to.
   broken_ = broken_ || (library_has_none() && process.segment->some_rank_left != 0);
   if (broken_) return continue_agent();

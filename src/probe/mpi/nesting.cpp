@@ -1,5 +1,6 @@
 #include "probe/mpi/nesting.h"
 
+#include <dlfcn.h>
 #include <unwind.h>
 
 #include "probe/mpi/loaded_code.h"
@@ -53,6 +54,23 @@ bool is_in_signal_handler() {
       },
       &interrupted);
   return interrupted != 0;
+}
+
+bool is_called_from(std::string_view function) {
+  struct Search {
+    std::string_view function;
+    bool found = false;
+  } search{function};
+  _Unwind_Backtrace(
+      [](_Unwind_Context* frame, void* state) {
+        auto& [name, found] = *static_cast<Search*>(state);
+        Dl_info code{};
+        found = dladdr(reinterpret_cast<void*>(_Unwind_GetIP(frame)), &code) != 0 &&
+                code.dli_sname != nullptr && name == code.dli_sname;
+        return found ? _URC_NORMAL_STOP : _URC_NO_REASON;
+      },
+      &search);
+  return search.found;
 }
 
 }  // namespace lastin::mpi

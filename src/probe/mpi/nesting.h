@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 namespace lastin::mpi {
 
@@ -23,5 +24,7 @@ class Nesting {
 
 // Whether the calling thread is in a signal's handler. It unwinds.
 bool is_in_signal_handler();
+// Whether its stack has a frame of the exported function of that name. It unwinds.
+bool is_called_from(std::string_view function);
 
 }  // namespace lastin::mpi
