@@ -100,6 +100,39 @@ TEST(SeldomWork, OfAWholeComponentIsNotHeldAgainstOtherComponents) {
   }
 }
 
+// Three rows run one program, and all write, in many short ops. Those of the second are slower.
+TEST(SeldomWork, OfASlowRowIsHeldAgainstTheRowsThatRanItToo) {
+  Scenario scenario{.ranks = 9,
+                    .ranks_per_host = 3,
+                    .splits = {{3}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::allreduce, 10 * kMilli, 1},
+                             {Verb::sendrecv, 4 * kMicro, 0, 0, "output"},
+                             {Verb::sendrecv, 5 * kMicro, 0, 3, "couple"},
+                             {Verb::sendrecv, 5 * kMicro, 0, 4, "couple"}},
+                    .jitter = 0.01};
+  for (int step = 1; step <= 65; ++step) {
+    scenario.order.push_back(0);
+    for (int field = 0; step == 60 && field < 1'000; ++field) {
+      scenario.order.push_back(1);
+      for (const std::uint32_t rank : {3, 4, 5})
+        scenario.uneven_ns[{scenario.calls() - 1, rank}] = 12 * kMicro;
+    }
+    scenario.order.insert(scenario.order.end(), {2, 3});
+  }
+  const Execution execution(scenario);
+  Ledger ledger;
+  ASSERT_TRUE(Job(execution, ledger).finish());
+  Nanos charged_ns = 0;
+  ledger.logs()
+      .at(BarrierId{hash_name("world.split0.rank0")})
+      .records.at(60)
+      .each_cause([&](const Cause& cause) {
+        if (cause.charged_to_node() && raw(cause.node) / 3 == 1) charged_ns += cause.excess_ns();
+      });
+  EXPECT_NEAR(charged_ns, 12 * kMilli, 2 * kMilli);
+}
+
 // The third's figure is for tests/e2e/known/test_simulated_figures.py.
 TEST(SeldomWork, OfAWholeComponentIsNoRanksInItsOwnBarrierThoughAllMeet) {
   EXPECT_EQ(output_charges(3, 9, 1, 0, true).first, (std::map<NodeId, Nanos>()));

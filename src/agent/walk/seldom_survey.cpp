@@ -29,6 +29,8 @@ class SeldomTally {
   // Without the ops that the rank runs all the time, if it is no member. Those go to `regular`.
   SeldomAnswer::Work work_of(Rank& rank, RunTime from, RunTime to,
                              std::set<std::uint64_t>& regular);
+  // Whether that rank has run it, but not all the time.
+  [[nodiscard]] bool ran_main_op() const { return ran_main_op_; }
 
  private:
   // Of one label, on the rank that is being looked at.
@@ -53,6 +55,7 @@ class SeldomTally {
   const RunClock& clock_;
   std::map<std::uint64_t, Sum> sums_;
   std::vector<Match> matches_;
+  bool ran_main_op_ = false;
 };
 
 void SeldomTally::add_totals(Rank& rank) {
@@ -94,6 +97,7 @@ SeldomAnswer::Work SeldomTally::work_of(Rank& rank, RunTime from, RunTime to,
   for (const LaneHistory& lane : rank.lanes()) add_long_runs(lane, from, to);
   const bool member = question_.members.contains(rank.id());
   SeldomAnswer::Work work{rank.id()};
+  ran_main_op_ = false;
   for (auto& [hash, kept] : sums_) {
     const Sum sum = std::exchange(kept, {kept.on_path});
     if (sum.runs == 0) continue;
@@ -102,6 +106,7 @@ SeldomAnswer::Work SeldomTally::work_of(Rank& rank, RunTime from, RunTime to,
       if (question_.on_path.contains(rank.id())) regular.insert(hash);
       continue;
     }
+    if (hash == question_.main_op) ran_main_op_ = true;
     double time_ns = path_runs * sum.work_ns / sum.runs;
     if (std::max(time_ns, static_cast<double>(sum.on_path.path_ns)) >= path_runs * kLeastSeldomNs) {
       const auto charged = question_.charged_ns.find({rank.id(), hash});
@@ -173,6 +178,7 @@ void SeldomQuestion::encode(ByteWriter& out) const {
   members.encode(out);
   on_path.encode(out);
   outsider.encode(out);
+  out.fixed(main_op);
   out.varint(generations);
 }
 
@@ -185,6 +191,7 @@ SeldomQuestion SeldomQuestion::decode(ByteReader& in) {
   question.members = NodeSet::decode(in);
   question.on_path = NodeSet::decode(in);
   question.outsider = NodeSet::decode(in);
+  question.main_op = in.fixed<std::uint64_t>();
   question.generations = in.varint();
   return question;
 }
@@ -207,11 +214,13 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
     const bool member = question.members.contains(rank);
     const Group* component = member ? nullptr : host.find(rank).meetings().component();
     const auto has_any = [&](const NodeSet& of) { return of.without(component->members) != of; };
-    const bool fellow = component != nullptr && has_any(question.outsider);
+    const bool fellow =
+        !member && (tally.ran_main_op() || (component != nullptr && has_any(question.outsider)));
     if (fellow) answer.fellows.add(rank);
     if (work.sum_ns > 0) {
       answer.sums.add(work.sum_ns);
-      (member ? answer.members_sums : answer.others_sums).add(work.sum_ns);
+      if (member || tally.ran_main_op()) answer.members_sums.add(work.sum_ns);
+      if (!member) answer.others_sums.add(work.sum_ns);
       if (fellow) answer.fellows_sums.add(work.sum_ns);
     } else if (member) {
       ++answer.idle_members;

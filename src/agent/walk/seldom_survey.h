@@ -26,6 +26,7 @@ struct SeldomQuestion {
   NodeSet members;                                               // Of the barrier.
   NodeSet on_path;
   NodeSet outsider;  // Of those that are no members, the one with most of the path, if any.
+  std::uint64_t main_op = 0;      // That took the path's busiest rank most.
   std::uint64_t generations = 0;  // So far, that have ended at the same call.
 
   void encode(ByteWriter& out) const;
@@ -47,10 +48,10 @@ struct SeldomAnswer {
 
   Work busiest;
   LogHistogram sums;          // Of each rank that has run any of the ops,
-  LogHistogram members_sums;  // of those of them that are members,
-  LogHistogram others_sums;   // that are none,
+  LogHistogram members_sums;  // of those of them that are members or have run the main op,
+  LogHistogram others_sums;   // that are no members,
   LogHistogram fellows_sums;  // and that are `fellows`.
-  NodeSet fellows;            // The question's outsider and the rest of its component, but members.
+  NodeSet fellows;  // No members, but in the outsider's component or have run the main op.
   std::uint64_t idle_members = 0;
   std::uint64_t idle_others = 0;
   std::uint64_t idle_apart = 0;  // Of those, in a component that the path does not pass through.
@@ -63,8 +64,8 @@ struct SeldomAnswer {
   void add(const SeldomAnswer& others);
   // Of the ranks that the busiest is held against.
   [[nodiscard]] PeerExcess peers(bool of_a_member) const;
-  // Those, or else only the rank's own barrier or component, if that has more in common with it.
-  // Another model runs other code, so it cannot show that the rank was slow.
+  // Those, or if they have more in common with it, only the rank's own barrier or component and
+  // whoever has run the main op. A model that runs other code cannot show that the rank was slow.
   [[nodiscard]] PeerExcess peers_of(NodeId rank, const NodeSet& members) const;
 
   void encode(ByteWriter& out) const;

@@ -254,6 +254,7 @@ std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual,
   SeldomQuestion about{.members = group_->members,
                        .on_path = seldom.ranks,
                        .outsider = seldom.busiest_outside(group_->members),
+                       .main_op = seldom.busiest.op,
                        .generations = generations};
   for (const auto& [hash, op] : seldom.ops) {
     about.ops[hash] = {static_cast<std::uint64_t>(std::llround(op.runs)),
