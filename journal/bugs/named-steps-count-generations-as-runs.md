@@ -10,6 +10,8 @@ Fixed. Found by a model testing 0.4.0.
 
 **Cost.** `top` reads such a run's walked generations once more.
 
+**Failed.** The first fix took all those runs for steps, and a testing model found that 20 steps of ten sub-cycles then read as 200. So a generation counts for no more steps than a mean one holds.
+
 **Not built.** Scaling by the steps in a generation would spread one delay over all of them.
 
-**Test.** `NamedSteps.EachCountsForARankThatIsSlowInIt` in `tests/query/seldom_sums_test.cpp`.
+**Test.** `NamedSteps.EachCountsForARankThatIsSlowInIt` and `AreNotCountedForEachOfTheirSubCycles` in `tests/query/seldom_sums_test.cpp`.

@@ -16,9 +16,9 @@ struct Charge {
   const BarrierSums* barrier = nullptr;
   StandingExcess excess;
   CauseKind kind = CauseKind::op;
-  double cause_runs = 0;  // If the excess counts generations of several steps, the runs in those.
-
-  [[nodiscard]] double runs() const { return std::max(excess.runs, cause_runs); }
+  // If the excess counts generations of several steps: the runs in those, and the steps with any.
+  double cause_runs = 0;
+  double cause_steps = 0;
 };
 
 // The part of the span, from 0 to 1, in which the charges came to a quarter of their mean or more.

@@ -211,25 +211,38 @@ std::map<Who, std::vector<Spell>> spells_of_causes(const CriticalPath& path, Spa
 struct CausedRuns {
   double excess_ns = 0;
   double runs = 0;
+  double steps = 0;  // As many, up to the steps in a generation.
 };
 
 std::map<Who, CausedRuns> caused_runs(const BarrierSums& steps, By by) {
+  const auto mean_ns = [](const Cell& cell) {
+    return std::max(static_cast<double>(cell.total_ns), 1.0) /
+           std::max(static_cast<double>(cell.saved), 1.0);
+  };
   std::map<Who, CausedRuns> all;
+  double steps_in_one = 0;
   const auto add = [&](const Record& record) {
-    std::map<Who, const Cause*> worst;
+    std::map<Who, std::pair<const Cause*, double>> worst;  // With its op's runs.
     record.each_cause([&](const Cause& cause) {
       if (by != By::op && !cause.charged_to_node()) return;
       const Who who =
           by == By::op ? who_is(cause.kind, cause.op) : who_is(*steps.source, cause.node, by);
-      const Cause& first = *worst.try_emplace(who, &cause).first->second;
-      CausedRuns& sum = all[who];
-      sum.excess_ns += static_cast<double>(cause.excess_ns());
-      if (cause.kind == first.kind && cause.op == first.op) sum.runs += cause.runs;
+      auto& [first, runs] = worst.try_emplace(who, &cause, 0).first->second;
+      all[who].excess_ns += static_cast<double>(cause.excess_ns());
+      if (cause.kind == first->kind && cause.op == first->op) runs += cause.runs;
     });
+    for (const auto& [who, op] : worst) {
+      all[who].runs += op.second;
+      all[who].steps += std::min(op.second, steps_in_one);
+    }
   };
-  for (const ExactStretch& stretch : exact_stretches(*steps.source, steps.span))
+  for (const ExactStretch& stretch : exact_stretches(*steps.source, steps.span)) {
+    const SpanSums generations = sum_span(stretch.source, stretch.touched, Detail::without_chains,
+                                          SummaryPart::cells_and_ops);
+    steps_in_one = std::max(mean_ns(generations.steps) / mean_ns(steps.steps), 1.0);
     Sweep{.level = kEntriesOnly, .walked_only = true, .saved = add}.run(stretch.source,
                                                                         stretch.touched);
+  }
   return all;
 }
 
@@ -274,8 +287,9 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
     Charge& charge = charged[who].back();
     charge.excess.cause_spells = std::move(spells[who]);
     // A range may have only a part of its first and last generation.
-    charge.cause_runs =
-        std::round(runs[who].runs * charge.excess.excess_ns / std::max(runs[who].excess_ns, 1.0));
+    const double part = charge.excess.excess_ns / std::max(runs[who].excess_ns, 1.0);
+    charge.cause_runs = std::round(part * runs[who].runs);
+    charge.cause_steps = std::round(part * runs[who].steps);
   }
   const Tallies known = sum_span(*steps.source, steps.span, Detail::without_chains).tallies;
   Nanos rest_ns = uncharged_ns(sum.tallies) - uncharged_ns(known);
@@ -339,7 +353,7 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
   const Nanos trifle_ns = cost.lost_ns / kTriflePart;
   if (cost.standing_ns + cost.drift_ns <= trifle_ns) return;
   std::map<std::uint64_t, double> runs;  // By op.
-  for (const auto& [barrier, excess, kind, cause_runs] : charges) {
+  for (const auto& [barrier, excess, kind, cause_runs, cause_steps] : charges) {
     const bool is_of_causes = excess.spells.empty() && !excess.drift;
     const Span span = excess.span.within(barrier->span);
     if (barrier->source != cost.source || span.empty() ||
@@ -355,16 +369,15 @@ void count_steps_of_rest(Cost& cost, const std::vector<Charge>& charges, Nanos k
 
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
-  const Charge& main = *std::ranges::max_element(
+  const auto& [barrier, largest, kind, cause_runs, cause_steps] = *std::ranges::max_element(
       charges, {}, [](const Charge& one) { return one.excess.excess_ns; });
-  const auto& [barrier, largest, kind, cause_runs] = main;
   double all_ns = 0;
   double drift_ns = 0;
   double runs = 0;
   for (const Charge& charge : charges) {
     all_ns += charge.excess.excess_ns;
     drift_ns += charge.excess.drift ? charge.excess.excess_ns : 0;
-    runs += charge.excess.op == largest.op ? charge.runs() : 0;
+    runs += charge.excess.op == largest.op ? std::max(charge.excess.runs, charge.cause_steps) : 0;
   }
   const Nanos sum_ns = std::max<Nanos>(std::llround(all_ns) - known_ns, 0);
   cost.drift_ns = std::min<Nanos>(std::llround(drift_ns), sum_ns);
@@ -384,7 +397,8 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   cost.saved = barrier->steps.saved;
   cost.total_ns = barrier->steps.total_ns;
   const Culprit mean{kind, largest.node, largest.op,
-                     std::llround(largest.excess_ns / std::max(main.runs(), 1.0)), largest.scope};
+                     std::llround(largest.excess_ns / std::max({largest.runs, cause_runs, 1.0})),
+                     largest.scope};
   cost.blame = {cost.steps, cost.lost_ns, mean, largest.drift ? span.last() : span.from,
                 span.from,  span.last()};
 }

@@ -39,6 +39,29 @@ TEST(NamedSteps, EachCountsForARankThatIsSlowInIt) {
   EXPECT_NEAR(part["worst"]["excess_ns"], 5e6, 0.5e6);
 }
 
+// A step has ten sub-cycles, and every tenth a sum. Rank 1 is slow in 20 steps, and in two more.
+TEST(NamedSteps, AreNotCountedForEachOfTheirSubCycles) {
+  mpi_sim::Scenario scenario{.ranks = 4,
+                             .ranks_per_host = 4,
+                             .step = {{Verb::sendrecv, 3 * kMilli},
+                                      {Verb::sendrecv, 2 * kMilli, 0, 1, "halo"},
+                                      {Verb::allreduce, 10 * kMicro}},
+                             .jitter = 0.01};
+  for (std::uint32_t step = 1; step <= 200; ++step) {
+    for (int turn = 0; turn < 10; ++turn) {
+      if ((step > 100 && step <= 120) || (turn == 5 && step % 160 == 35))
+        scenario.uneven_ns[{scenario.order.size(), 1}] = 5 * kMilli;
+      scenario.order.push_back(0);
+    }
+    scenario.order.push_back(1);
+    if (step % 10 == 0) scenario.order.push_back(2);
+  }
+  SimulatedStore store;
+  const Source steps =
+      cut_steps(store.record(mpi_sim::Execution(scenario)), "", {"halo"}, std::nullopt);
+  EXPECT_NEAR(top({&steps, 1}, {.by = By::node}).items.at(0)["steps"], 22, 6);
+}
+
 // Every tenth step has 80 ms of output, and from step 300 on 130.
 mpi_sim::Scenario growing_output(std::uint32_t fields, bool own_sum) {
   mpi_sim::Scenario scenario{.ranks = 4,
