@@ -30,7 +30,10 @@ the others spin or sleep.
 
 ## What lost
 
-Neither of these was built.
+The first version also counted a tracer's stops. A model testing it ran one rank a host under `strace`: the waiters were mostly found held
+at a system call, and a late rank was rightly charged in 1 of 20 steps. Only a signal's stop counts now.
+
+Neither of these was built:
 
 - Counting a peer as stopped unless something shows that it ran. A rank that sleeps or naps in its wait writes one loss for the whole call,
   just as a stopped one does, and its watchdog first samples a call after 500 ms. A stop of one host would then have read as a stop of all.

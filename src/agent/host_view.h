@@ -25,6 +25,8 @@ class HostView {
   virtual Nanos own_cpu_ns() = 0;
   // By a signal or a debugger.
   virtual bool is_stopped(NodeId /*rank*/) { return false; }
+  // By a signal alone. A tracer also stops a rank that runs on, at each of its system calls.
+  virtual bool is_suspended(NodeId /*rank*/) { return false; }
   // Which ends the ranks in no order that says anything of them.
   virtual bool lost_launcher() { return false; }
   // Never empty. Innermost first: there are several if the call was inlined.

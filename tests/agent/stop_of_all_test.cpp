@@ -34,7 +34,7 @@ std::vector<NodeId> charged_for_stop(Scenario scenario, std::uint32_t first,
     return delay != nullptr && execution.span(*delay).overlap_ns({now, now + 1}) > 0;
   };
   Ledger ledger;
-  EXPECT_TRUE(Job(execution, ledger, {.is_stopped = is_stopped}).finish());
+  EXPECT_TRUE(Job(execution, ledger, {.is_suspended = is_stopped}).finish());
   EXPECT_EQ(ledger.world().records.size(), scenario.steps);
   std::vector<NodeId> charged;
   for (const Record& record : ledger.world().records) {
@@ -79,6 +79,18 @@ TEST(StopOfAll, IsToldFromAHostsInACallThatAwaitsNoOtherRank) {
     EXPECT_THAT(charged_for_stop(scenario, raw(first), kInCall),
                 testing::ElementsAre(testing::Ge(first)));
   }
+}
+
+TEST(StopOfAll, IsNotMadeOfWaitersThatAreTraced) {
+  Scenario scenario = job_to_stop(0);
+  scenario.delays = {{kStoppedCall, kLastRank, DelayKind::stopped_at_work, 700 * kMilli}};
+  const Execution execution(scenario);
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger, {.traced = true}).finish());
+  const std::optional<Cause>& cause = ledger.world().records.at(kStoppedCall).cause;
+  ASSERT_TRUE(cause && cause->charged_to_node());
+  EXPECT_EQ(cause->node, NodeId{kLastRank});
+  EXPECT_GT(cause->excess_ns(), 650 * kMilli);
 }
 
 }  // namespace

@@ -119,8 +119,9 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     throw std::bad_alloc();
   }
   Nanos own_cpu_ns() override { return 0; }
-  bool is_stopped(NodeId rank) override {
-    return job_.options_.is_stopped && job_.options_.is_stopped(raw(rank), now_);
+  bool is_stopped(NodeId rank) override { return job_.options_.traced || is_suspended(rank); }
+  bool is_suspended(NodeId rank) override {
+    return job_.options_.is_suspended && job_.options_.is_suspended(raw(rank), now_);
   }
   const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress&) override {
     return unknown_place_;

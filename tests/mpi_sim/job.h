@@ -43,7 +43,8 @@ struct JobOptions {
   bool spills = false;           // Ranks can keep for a late agent what their rings cannot.
   std::vector<AgentKill> kills;  // In order of time. With any, records take the way of shipping.h.
   // Whether the kernel shows a rank as stopped. Without this, its stops read as sleeps.
-  std::function<bool(std::uint32_t rank, SimTime)> is_stopped;
+  std::function<bool(std::uint32_t rank, SimTime)> is_suspended;
+  bool traced = false;  // Each look finds a rank held by its tracer.
 };
 
 class Job {

@@ -45,6 +45,8 @@ std::istringstream read_status(const std::string& folder) {
   return std::istringstream(name_end == std::string::npos ? "" : status.substr(name_end + 2));
 }
 
+int read_state(pid_t process) { return read_status("/proc/" + std::to_string(process)).get(); }
+
 TurnLog::ThreadNow ask_about_thread(pid_t thread) {
   constexpr int kCoreField = 39;
   const std::string folder = fmt::format("/proc/{0}/task/{0}", thread);
@@ -157,8 +159,10 @@ const std::vector<timeline::SourcePlace>& Machine::places(const timeline::Return
 }
 
 bool Machine::is_stopped(NodeId rank) {
-  return std::toupper(read_status("/proc/" + std::to_string(processes_.at(rank))).get()) == 'T';
+  return std::toupper(read_state(processes_.at(rank))) == 'T';
 }
+
+bool Machine::is_suspended(NodeId rank) { return read_state(processes_.at(rank)) == 'T'; }
 
 void Machine::add_rank(NodeId rank, pid_t process) {
   processes_[rank] = process;

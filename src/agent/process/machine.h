@@ -26,6 +26,7 @@ class Machine final : public HostView {
   Nanos own_cpu_ns() override;
   std::vector<Turn> own_turns(std::uint64_t from_ticks, std::uint64_t to_ticks) override;
   bool is_stopped(NodeId rank) override;
+  bool is_suspended(NodeId rank) override;
   bool lost_launcher() override { return launcher_was_killed(); }
   const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress& address) override;
   std::vector<timeline::ReturnAddress> unwind(NodeId rank, const timeline::Sample& sample) override;

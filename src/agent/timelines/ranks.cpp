@@ -186,7 +186,7 @@ void Ranks::note_halts(RunTime since, bool silent) {
     if (periods.size() > kPeriodsKept) periods.pop_front();
   };
   if (now - since >= kLeastAbsenceNs) return note(absences_);
-  if (!silent || !std::ranges::all_of(ids_, [&](NodeId rank) { return host_.is_stopped(rank); }))
+  if (!silent || !std::ranges::all_of(ids_, [&](NodeId rank) { return host_.is_suspended(rank); }))
     return;
   if (stops_.empty() || stops_.back().second != since) return note(stops_);
   stops_.back().second = now;
