@@ -10,6 +10,6 @@ Fixed. Found by a model testing the fixes after 0.4.0, which has it too.
 
 **Failed.** Taking off no more than the seldom-run cause's time left its jitter as the typical time: 21 us for an op of 80 ms. Applying the rule to every op that `charge_long_ops` charges took the right typical time from a usual op, in a stored run of 0.3.0.
 
-**Left.** A testing model found the same figure where one rank is slow in 100 fields of 0.3 ms: 271 ms in a step of 164, in 1 to 8 of 18 outputs, as before the fix. Its guess is the causes that `charge_extra_turns` and `charge_long_ops` give a typical time, which this rule leaves alone. No test shows that yet.
+**Left.** [many-fields-took-more-than-their-step](many-fields-took-more-than-their-step.md).
 
 **Test.** `GrownOutput.HasEachOfItsRunsOnceInItsCause` in `tests/query/seldom_sums_test.cpp`.

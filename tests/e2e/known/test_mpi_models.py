@@ -51,3 +51,12 @@ def test_diagnostics_at_a_steps_end_are_not_charged_its_usual_work(lastin, model
     added_ms = median_ms(steps(lastin), range(30, 81, 10))
     with promised():
         assert added_ms < 12  # They take 4.
+
+
+@known_issue("many-fields-took-more-than-their-step")
+def test_output_of_many_short_fields_takes_no_longer_than_its_step(lastin, model):
+    ring(lastin, 8, model("many_fields")).finish()
+    found = steps(lastin).values()
+    with promised():
+        assert all(cause["duration_ns"] < 1.1 * step["duration_ns"]
+                   for step in found for cause in step["causes"])
