@@ -21,7 +21,7 @@ itself, so nobody was asked. The first guess for these, a note that came too lat
 In a turn in which none of its ranks has written, the agent asks the kernel whether they are all stopped, and keeps those periods.
 The first rank that is not ends the search. So a host in a long op costs one read of `/proc` every 40 ms, and a busy one nothing.
 
-If a call had no peer to ask, and all ranks of its host were stopped meanwhile, the walk asks the whole job.
+If a call had no peer to ask, and all ranks of its host were stopped meanwhile, the walk asks those that the rank's work is held against.
 
 ## Test
 
@@ -33,8 +33,18 @@ the others spin or sleep.
 The first version also counted a tracer's stops. A model testing it ran one rank a host under `strace`: the waiters were mostly found held
 at a system call, and a late rank was rightly charged in 1 of 20 steps. Only a signal's stop counts now.
 
+It also asked the whole job about a call with no peer. The same model paused another component's agent, and a stopped rank read `unknown`
+in 10 of 12 stops.
+
 Neither of these was built:
 
 - Counting a peer as stopped unless something shows that it ran. A rank that sleeps or naps in its wait writes one loss for the whole call,
   just as a stopped one does, and its watchdog first samples a call after 500 ms. A stop of one host would then have read as a stop of all.
 - A watchdog that misses nothing. That takes another thread in each rank, or a pending signal that could cancel one of the program's.
+
+## What is left
+
+The same model found two cases that 0.4.0 has too. There was no time to try either.
+
+- A stop of all ranks inside `MPI_File_write_at` is still charged to the rank on the path, since `end_wait` takes such a call for its own op.
+- A stop of one host reads `unknown` if it falls in a collective of only that host's ranks.

@@ -93,5 +93,31 @@ TEST(StopOfAll, IsNotMadeOfWaitersThatAreTraced) {
   EXPECT_GT(cause->excess_ns(), 650 * kMilli);
 }
 
+TEST(StopOfAll, IsRuledOutWithoutTheAgentsOfAnotherComponent) {
+  Scenario scenario = job_to_stop(0);
+  scenario.steps = 2'000;  // It outlasts the patience of a walk.
+  scenario.splits = {{2}};
+  scenario.prologue = {{Verb::split, kMilli, 1}};
+  scenario.step = {{Verb::allreduce, 2 * kMilli, 1}, {Verb::sendrecv, kMilli, 0, 0}};
+  scenario.conditions.faults = {
+      {sim::FaultKind::pause, NodeId{3}, {}, {250 * kMilli}, {6 * kSecond}}};
+  scenario.delays = {{kStoppedCall, kLastRank, DelayKind::stopped_entering, 700 * kMilli}};
+  const Execution execution(scenario);
+  const auto is_stopped = [&](std::uint32_t rank, SimTime now) {
+    return rank == kLastRank && execution.span(scenario.delays[0]).overlap_ns({now, now + 1}) > 0;
+  };
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger, {.is_suspended = is_stopped}).finish());
+  std::vector<NodeId> charged;
+  for (const auto& [id, barrier] : ledger.logs()) {
+    for (const Record& record : barrier.records) {
+      if (record.cause && record.cause->charged_to_node() &&
+          record.cause->excess_ns() > kSecond / 2)
+        charged.push_back(record.cause->node);
+    }
+  }
+  EXPECT_THAT(charged, testing::ElementsAre(NodeId{kLastRank}));
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

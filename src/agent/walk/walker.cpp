@@ -453,9 +453,11 @@ bool Walker::on_answer(Wait& wait, const Answer& answer) {
     };
     if (answer.some_ran || answer.some_stopped || !std::ranges::all_of(ranks_.all(), was_halted))
       return on_absences(wait, answer);
-    // The call awaited no other rank, so none has told whether the whole job was stopped.
+    // The call awaited no other rank, so none has told whether all were stopped.
+    Rank& waiter = ranks_.find(wait.walk.rank);
     question.about = About::peers;
-    question.awaited = {{Action::progress, 0, &world_}};
+    question.awaited = {{Action::progress, 0,
+                         &waiter.peers_at(waiter.lanes()[wait.walk.lane], wait.call.to, clock_)}};
     question.peers = Peers::Question::about(*wait.op, wait.call.to - wait.released, wait.walk.since,
                                             wait.walk.triggered);
     return ask(wait);
