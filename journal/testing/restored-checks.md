@@ -1,6 +1,6 @@
 # Checks that had become looser
 
-A model that had loosened none of them went through the checks that were looser at 535f446 than at 4885796. Nobody else has checked its changes.
+A model that had loosened none of them went through the checks that were looser at 535f446 than at 4885796. [Another read its changes](fifth-finds-after-0.3.0.md#the-second-reading).
 Its real runs had four cores, which they shared with up to three schedules, compilers and `make test-sabotage`.
 
 ## Made stricter
@@ -33,7 +33,7 @@ To learn how often that refuses a right record, it was held against all 178,454 
 | Its sender's too, as in the gate | 5 |
 
 None was in a step with a delay. Two of the 30 were right, with a stall between the clock reading and the call while the halo was late anyway.
-Two others were wrong answers, and 25 more look like them: [a receiver is charged for its sender's wait](../bugs/receiver-is-charged-after-its-call.md). **The check excuses that bug,** which has since been fixed.
+Two others were wrong answers, and 25 more look like them: [a receiver is charged for its sender's wait](../bugs/receiver-is-charged-after-its-call.md). **The check excuses that bug.**
 On these cores it would have caught 88 of the 247 delays on a neighbour. In the rest the neighbour had truly been late.
 
 ## Restored before

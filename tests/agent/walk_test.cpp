@@ -118,28 +118,6 @@ TEST(AgentWalk, AStallIsNamedInACallThatVariesWidely) {
   EXPECT_EQ(SoundJob(scenario).findings.named, 1);
 }
 
-// Rank 0 yields its core in its exchange, and is slow to get it back. Meanwhile a neighbour, which
-// has ended its own, loses its core in the sum that follows.
-TEST(AgentWalk, APeerThatHasEndedItsExchangeDoesNotHoldUpAnothers) {
-  for (const std::uint32_t ranks_per_host : {1, 3}) {
-    for (const std::uint32_t peer : {1, 2}) {
-      SCOPED_TRACE(testing::Message() << "rank " << peer << ", of " << ranks_per_host);
-      Scenario scenario{.ranks = 3, .ranks_per_host = ranks_per_host, .steps = 200};
-      scenario.step = {{Verb::sendrecv, 200 * kMicro}, {Verb::allreduce, 200 * kMicro}};
-      scenario.uneven_ns[{2 * 150, 2}] = 100 * kMicro;
-      scenario.delays = {
-          {2 * 150, 0, DelayKind::stopped_leaving, 5 * kMilli, false, true, 40},
-          {2 * 150 + 1, peer, DelayKind::stopped_entering, 4'500 * kMicro, false, true}};
-      const Execution execution(scenario);
-      Ledger ledger;
-      ASSERT_TRUE(Job(execution, ledger).finish());
-      const Cause& cause = ledger.world().records.at(150).cause.value();
-      EXPECT_EQ(cause.kind, CauseKind::relay);
-      EXPECT_EQ(cause.node, NodeId{0});
-    }
-  }
-}
-
 // Each rank works through its own items, and now and then waits briefly for any message.
 Scenario unordered_job(std::uint32_t ranks_per_host, std::uint32_t steps) {
   Scenario scenario{.ranks = 4, .ranks_per_host = ranks_per_host, .steps = steps};

@@ -202,22 +202,6 @@ std::optional<FarEnd> MessageLog::far_end(const AwaitedMessage& message, Nanos e
   return end;
 }
 
-std::optional<RunTime> MessageLog::end_of_blocking_call(
-    RunTime until, const std::function<bool(const timeline::Post&)>& matches) const {
-  std::optional<RunTime> left;
-  bool blocks = false;
-  scan_back(position_at(until), [&](const Entry& entry, std::uint64_t at) {
-    if (entry.post().action == Action::leave) left = clock_.at(entry.ticks);
-    if (entry.awaited == 0 && matches(entry.post())) {
-      blocks = is_in_call(at, {"MPI_Send", "MPI_Ssend", "MPI_Recv"});
-      return false;
-    }
-    if (entry.op != 0) left.reset();
-    return true;
-  });
-  return blocks ? left : std::nullopt;
-}
-
 // The library carries a nonblocking one on inside any call. A brief wait does not tell of its end.
 std::uint64_t MessageLog::largest_collective_bytes(RunTime from, RunTime to) const {
   std::uint64_t largest = 0;

@@ -2,8 +2,6 @@
 // of them.
 #pragma once
 
-#include <functional>
-
 #include "agent/links/transfer.h"
 #include "agent/timelines/ranks.h"
 
@@ -42,9 +40,6 @@ class MessageLog {
                                                   std::size_t each_way) const;
   // If this thread is the message's peer.
   [[nodiscard]] std::optional<FarEnd> far_end(const AwaitedMessage& message, Nanos error_ns) const;
-  // Of the last that made such a post by `until`. Nothing unless that call's end is its message's.
-  [[nodiscard]] std::optional<RunTime> end_of_blocking_call(
-      RunTime until, const std::function<bool(const timeline::Post&)>& matches) const;
   // Of its sends to other hosts within a window, and of the collectives that it had under way.
   [[nodiscard]] std::uint64_t largest_bytes(RunTime from, RunTime to,
                                             const Placement& placement) const;

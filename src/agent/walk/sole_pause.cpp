@@ -5,15 +5,13 @@ namespace lastin::agent {
 // If two ranks were off their cores alike, as when a library sleeps while it waits, neither is why.
 // Of ranks that a signal stopped, either is, unless it stopped all.
 // One that took turns may only have been waiting, unless another shows that the call could end.
-// A message needs its peer, in whichever call that is. One that has ended its own part is needed
-// only if the library has held something back, so a mere loss of its core does not count.
+// A message needs its peer, in whichever call that is.
 const Answer::Pause* sole_pause(const Answer& answer, PathKind call, Nanos window_ns) {
   const std::vector<Answer::Pause>& pauses = answer.pauses;
   if (pauses.empty()) return nullptr;
   if (answer.some_stopped && !answer.some_ran) return nullptr;
   if (pauses[0].role == Role::taking_turns) {
-    const bool is_needed = !pauses.back().had_ended || pauses.back().lost.stopped;
-    if (call == PathKind::message && is_needed && 4 * pauses[0].lost.sure_ns < window_ns &&
+    if (call == PathKind::message && 4 * pauses[0].lost.sure_ns < window_ns &&
         4 * pauses.back().lost.sure_ns >= 3 * window_ns) {
       return &pauses.back();
     }

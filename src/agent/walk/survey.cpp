@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "agent/links/message_log.h"
-
 namespace lastin::agent {
 namespace {
 
@@ -25,21 +23,6 @@ bool fits(const Question::Awaited& awaited, NodeId waiter, const timeline::Post&
   return timeline::is_other_end(post, awaited.action, raw(waiter), timeline::tag_of(awaited.key));
 }
 
-// Of a peer that is in a later `call`. A receive that ended before the waiter's call began may have
-// been that of an earlier message. A sender with more to send would have posted it within the wait.
-bool had_ended_its_part(const Question& question, NodeId peer, const MessageLog& log,
-                        const Stretch& call) {
-  return std::ranges::all_of(question.awaited, [&](const Question::Awaited& awaited) {
-    if (awaited.group != nullptr) return !awaited.group->members.contains(peer);
-    if (NodeId{timeline::peer_of(awaited.key)} != peer) return true;
-    const std::optional<RunTime> ended = log.end_of_blocking_call(
-        question.to,
-        [&](const timeline::Post& post) { return fits(awaited, question.waiter, post); });
-    return ended && *ended <= call.from &&
-           (awaited.action == Action::receive || *ended > question.entered);
-  });
-}
-
 Nanos length(ByteReader& in) { return static_cast<Nanos>(in.at_most(Nanos{1} << 57)); }
 
 void encode(const Question& question, ByteWriter& out) {
@@ -56,7 +39,6 @@ void encode(const Question& question, ByteWriter& out) {
   }
   question.followed.encode(out);
   question.exactly.encode(out);
-  agent::encode(question.entered, out);
   if (question.about == Question::About::peers) question.peers.encode(out);
   if (question.seldom) question.seldom->encode(out);
 }
@@ -84,7 +66,6 @@ Question decode_question(ByteReader& in, Placement& placement) {
   }
   question.followed = Followed::decode(in);
   question.exactly = AwaitedMessages::decode(in);
-  question.entered = decode_run_time(in);
   if (question.about == Question::About::peers) question.peers = Peers::Question::decode(in);
   if (question.about == Question::About::seldom_work) {
     if (question.awaited.size() != 1 || question.awaited.front().group == nullptr)
@@ -106,7 +87,7 @@ void encode(const Answer& answer, ByteWriter& out) {
     out.varint(lead->cursor.position + 1);
     out.varint(lead->doubt_ns);
   }
-  for (const auto& [rank, call, op, lost, role, had_ended] : answer.pauses) {
+  for (const auto& [rank, call, op, lost, role] : answer.pauses) {
     out.id(rank);
     out.id(call);
     OpKinds::encode(*op, out);
@@ -115,7 +96,6 @@ void encode(const Answer& answer, ByteWriter& out) {
     }
     out.u8(lost.stopped ? 1 : 0);
     out.varint(static_cast<std::uint64_t>(role));
-    out.u8(had_ended ? 1 : 0);
   }
 }
 
@@ -135,12 +115,12 @@ Answer decode_answer(ByteReader& in, const Placement& placement, OpKinds& kinds)
                    length(in)};
   }
   while (!in.done()) {
-    answer.add(Answer::Pause{placement.read_rank(in),
-                             in.id<OpId>(),
-                             &kinds.decode(in),
-                             {length(in), length(in), length(in), length(in), in.u8() != 0},
-                             static_cast<Role>(in.at_most(static_cast<std::uint64_t>(Role::away))),
-                             in.u8() != 0});
+    answer.add(
+        Answer::Pause{placement.read_rank(in),
+                      in.id<OpId>(),
+                      &kinds.decode(in),
+                      {length(in), length(in), length(in), length(in), in.u8() != 0},
+                      static_cast<Role>(in.at_most(static_cast<std::uint64_t>(Role::away)))});
   }
   return answer;
 }
@@ -315,10 +295,7 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
         continue;
       }
       if (stretch.call) {
-        auto pause = pause_in(peer, lane, stretch, question.from, question.to, takes_part);
-        if (pause && !takes_part)
-          pause->had_ended =
-              had_ended_its_part(question, peer.id(), {peer, history, clock_}, stretch);
+        const auto pause = pause_in(peer, lane, stretch, question.from, question.to, takes_part);
         // Within the clocks' error, it may not have overlapped the wait at all.
         if (pause && pause->lost.total_ns() > error_against_waiter_ns(question)) answer.add(*pause);
       }

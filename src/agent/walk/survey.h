@@ -68,7 +68,6 @@ struct Question {
   Peers::Question peers;
   AwaitedMessages exactly;
   std::shared_ptr<const SeldomQuestion> seldom;
-  RunTime entered;  // The waiter's call. The wait may count only from later on.
 };
 
 // Of a rank that lost time in a call, from the least likely to have held up the waiter. A
@@ -90,7 +89,6 @@ struct Answer {
     const OpKind* op = nullptr;
     LostTime lost;
     Role role = Role::away;
-    bool had_ended = false;  // The bystander's own ends of the awaited messages had.
   };
 
   std::optional<Lead> lead;

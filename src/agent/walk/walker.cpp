@@ -366,7 +366,6 @@ bool Walker::ask(Wait& wait) {
   const bool local = surveys_.is_local(question);
   question.waiter = wait.walk.rank;
   question.followed = wait.walk.followed;
-  question.entered = wait.call.from;
   question.from = wait.released;
   question.to = wait.call.to;
   question.error_ns = local ? 0 : clock_.error_ns(clock_.ticks_at(question.to));

@@ -27,7 +27,7 @@ def test_a_delay_in_a_short_step_of_a_long_cycle_is_a_cause(tmp_path):
         assert charged_us > 4500  # Of 6 ms.
 
 
-@known_issue("nonblocking-peer-is-charged-after-its-wait")
+@known_issue("receiver-is-charged-after-its-call")
 def test_a_peer_that_has_ended_its_nonblocking_exchange_is_not_charged(tmp_path):
     charged_rank = figure(tmp_path, "APeerOfANonblockingExchange", "charged_rank")
     with promised():
