@@ -14,7 +14,7 @@ A lock on the job's own folder needs an `open` after the hosts have agreed, wher
 
 **Cost.** A keeper has one more descriptor. A killed job whose first keeper is gone reads `incomplete` only once its last helper has left, which took 2 s.
 
-**Left.** It does nothing where folders cannot be locked, or for a reader that comes by another mount whose locks are its own. If all helpers of a host are killed after a rank has left, none comes back, and only the lowest rank is a witness.
+**Left.** It does nothing where folders cannot be locked, or for a reader that comes by another mount whose locks are its own. If all helpers of a host are killed after a rank has left, none comes back, and [only the lowest rank is a witness](delete-takes-a-job-with-no-witness.md).
 
 **Test.** `JobDamage.AJobWhoseNamedProcessesAreGoneLivesWhileOneShowsItsPresence`, and the case with a new keeper of `test_a_job_with_no_collectors_is_not_deleted_when_its_first_rank_leaves` in `tests/e2e/test_store_evidence.py`.
 By hand, it also held for a keeper that came from the agent, and for one that the ranks started, whether the collectors were killed with the helpers or later.

@@ -10,4 +10,4 @@ And the run was cut into parts by number, so that after a long leap one part had
 
 **Fix.** `src/query/more_runs.cpp` counts saved steps in both places. A run that skips no number is cut as before.
 
-**Test.** `AreChargedWhereverTheMarksLeap` in `tests/query/more_runs_test.cpp`. Three of its four cases fail without the fix.
+**Test.** `OfASolverIsChargedWhereverTheMarksLeap` in `tests/query/drift_test.cpp`. Three of its four cases fail without the fix.

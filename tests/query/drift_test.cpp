@@ -62,25 +62,42 @@ TEST(Drift, OfARangeHasTheTimeThatItsOwnStepsTook) {
   }
 }
 
-// From step 100 on, the solver needs five more iterations of 2 ms.
-TEST(Drift, OfASolverIsChargedWhicheverNumbersTheMarksSkip) {
+// The worst op of 300 steps, whose solver needs five more iterations of 2 ms after `longer_from`.
+Json worst_op_of_solver(std::uint64_t longer_from, auto number_of) {
   using mpi_sim::Verb;
+  mpi_sim::Scenario scenario{.ranks_per_host = 2,
+                             .step = {{Verb::sendrecv, 10 * kMilli}, {Verb::allreduce, 2 * kMilli}},
+                             .jitter = 0.01};
+  for (std::uint64_t step = 1; step <= 300; ++step) {
+    scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()), {number_of(step)}});
+    scenario.order.push_back(0);
+    scenario.order.insert(scenario.order.end(), step > longer_from ? 10 : 5, 1);
+  }
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
+  return top({&steps, 1}, {.by = By::op}).items.at(0);
+}
+
+TEST(Drift, OfASolverIsChargedWhicheverNumbersTheMarksSkip) {
   for (const std::uint64_t stride : {1, 5, 60}) {
-    mpi_sim::Scenario scenario{
-        .ranks_per_host = 2,
-        .step = {{Verb::sendrecv, 10 * kMilli}, {Verb::allreduce, 2 * kMilli}},
-        .jitter = 0.01};
-    for (std::uint64_t step = 1; step <= 300; ++step) {
-      scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()),
-                             {stride * (step > 10 ? step + 1 : step)}});
-      scenario.order.push_back(0);
-      scenario.order.insert(scenario.order.end(), step > 100 ? 10 : 5, 1);
-    }
-    SimulatedStore store;
-    const Source steps = open_main_barrier(store.record(mpi_sim::Execution(scenario)), "", "");
-    const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+    const Json worst = worst_op_of_solver(
+        100, [&](std::uint64_t step) { return stride * (step > 10 ? step + 1 : step); });
     EXPECT_NEAR(worst["lost_ns"], 2e9, 0.2e9) << stride;
     EXPECT_NEAR(worst["steps"], 200, 20) << stride;
+  }
+}
+
+TEST(Drift, OfASolverIsChargedWhereverTheMarksLeap) {
+  struct Case {
+    std::uint64_t longer_from, leap_at, leap;
+  };
+  for (const Case one :
+       {Case{70, 290, 1500}, {100, 290, 20'000}, {100, 20, 20'000}, {100, 150, 5000}}) {
+    const Json worst = worst_op_of_solver(one.longer_from, [&](std::uint64_t step) {
+      return step + (step > one.leap_at ? one.leap : 0);
+    });
+    const double lost_ns = 10e6 * static_cast<double>(300 - one.longer_from);
+    EXPECT_NEAR(worst["lost_ns"], lost_ns, 0.1 * lost_ns) << one.leap << " after " << one.leap_at;
   }
 }
 

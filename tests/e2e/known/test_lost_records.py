@@ -5,11 +5,11 @@ import os
 import time
 
 from conftest import json_lines, wait_until
-from edge_jobs import kill_helpers, ranks_of
+from edge_jobs import edges, kill_helpers, ranks_of  # noqa: F401
 from known_issues import CONTROL, known_issue, promised
-from live_run import is_gone, wait_for_saved
+from live_run import is_gone, kill_all, wait_for_saved
 from model_jobs import Cluster, model, own_cache, processes_on, ring  # noqa: F401
-from mpi_programs import saved
+from mpi_programs import build, saved  # noqa: F401
 from whole_job import suspended
 
 
@@ -93,3 +93,26 @@ def test_a_communicator_that_is_named_during_another_hosts_outage_is_saved(lasti
     assert len(saved(lastin, "ocean")) == 20
     with promised():
         assert counts.get("ocean") == 20
+
+
+@known_issue("delete-takes-a-job-with-no-witness")
+def test_a_job_with_no_helpers_collectors_or_first_rank_is_not_deleted(lastin, edges):  # noqa: F811
+    hosts = Cluster(lastin, 1)
+    [host] = hosts
+    hosts.start("--enable-recovery", edges(), "hang", ranks=[2], flags=["--run", "night"])
+    wait_for_saved(lastin, 20)
+
+    def named(*starts):
+        return [one for one in processes_on(host)
+                if not is_gone(one) and one.info["name"].startswith(starts)]
+
+    wait_until(lambda: len(named("lastin-warden")) == 3)
+    [first] = [one for one in named("edges") if one.environ()["OMPI_COMM_WORLD_RANK"] == "0"]
+    if not CONTROL:
+        kill_all([first])
+    with suspended(doomed := named("lastin")):
+        kill_all(doomed)
+    time.sleep(5)  # A collector's last status counts for 4 s.
+    assert named("edges")
+    with promised():
+        assert host.run("delete", "--run", "night", status=None).returncode == 2
