@@ -69,4 +69,4 @@ The gate had failed on 359bbbf8's product, since ThreadSanitizer made the closin
 
 Most expected failures on real processes ran seven or eight times with one try. Three each failed to show once: `slow-sender-to-a-hub-is-missed`, `late-components-slow-link-is-missed` and `status-lags-in-a-jobs-store`. With three tries that fails about one gate in a hundred, so all have ten.
 
-The line of 134 columns under `top --by step` is no table, but the sentence that doubts the steps' numbers. It came in 7 of 30 jobs whose cores compilers shared, and two of those counted 119 steps for 120.
+The line of 134 columns under `top --by step` is no table, but the sentence that doubts the steps' numbers. It came in at least 7 of 30 jobs whose cores compilers shared, and two of those counted 119 steps for 120.
