@@ -69,4 +69,13 @@ The gate had failed on 359bbbf8's product, since ThreadSanitizer made the closin
 
 Most expected failures on real processes ran seven or eight times with one try. Three each failed to show once: `slow-sender-to-a-hub-is-missed`, `late-components-slow-link-is-missed` and `status-lags-in-a-jobs-store`. With three tries that fails about one gate in a hundred, so all have ten.
 
-The line of 134 columns under `top --by step` is no table, but the sentence that doubts the steps' numbers. It came in 7 of 30 jobs whose cores compilers shared, and two of those counted 119 steps for 120.
+The line of 134 columns under `top --by step` is no table, but the sentence that doubts the steps' numbers. It came in at least 7 of 30 jobs whose cores compilers shared, and two of those counted 119 steps for 120.
+
+## What the whole gate then found
+
+It passed on d5b67135. On 66d7260b, which differs only in documents, two tests failed.
+
+- Under ThreadSanitizer, `top` ended on a failed assertion of `std::clamp`, whose upper bound was below its lower, in the history `mpi_hosts`. The store was not kept, so the place is a guess.
+  `move_misplaced` takes shares out of a float that they had summed to, and rounding may leave it below zero, which `Rivalry` takes for a bound. Both now keep it at zero or more. No query test makes it negative, so no test shows this.
+- Under AddressSanitizer, `test_end_us_places_an_arrival` saw nearly all 41 spins end 1 to 13 us late, where 20 to 50 ns are usual. The machine had no stall, and 128 more runs did not show it. The cause is not known, and nothing was changed.
+  A wrong guess was that waking took the whole 300 us of its lead: the other node's wake-ups were only half as long again as usual.

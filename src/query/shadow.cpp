@@ -144,7 +144,7 @@ class Rivalry {
           hidden_ns + std::min(runs, its.runs) * its.offset_ns - own.uncharged_ns;
       if (is_waited_out(own, its)) {
         place.closed_charged_ns += own.charged_ns;
-        place.closed_ns += std::clamp(shadow_ns, 0.0, own.charged_ns);
+        place.closed_ns += std::max(std::min(shadow_ns, own.charged_ns), 0.0);
         if (own.charged_ns > 0)
           place.late_ns += runs * std::max(*own.with_wait_ns - *its.with_wait_ns, 0.0);
       } else {
@@ -174,8 +174,8 @@ class Rivalry {
   // Excess that was hidden by the holders' excess in other ops.
   void hide_in_steps(double hidden_ns) {
     for (Place& place : places_) {
-      const double late_ns = std::clamp(place.closed_charged_ns - place.closed_ns, 0.0,
-                                        std::min(place.late_ns, hidden_ns));
+      const double late_ns = std::max(
+          std::min({place.closed_charged_ns - place.closed_ns, place.late_ns, hidden_ns}), 0.0);
       place.closed_ns += late_ns;
       hidden_ns -= late_ns;
     }
