@@ -9,7 +9,7 @@
 
 namespace lastin {
 
-inline constexpr std::uint8_t kWireVersion = 7;
+inline constexpr std::uint8_t kWireVersion = 8;
 inline constexpr std::size_t kLanes = 2;
 // Between hosts a datagram fits an ordinary network's packet, with its signature.
 inline constexpr std::size_t kFarDatagramBytes = 1'400;
