@@ -10,7 +10,7 @@ from examples.corrin import corrin
 
 MODULES = ["causes", "indirect", "accuracy", "overhead", "barrier", "costs", "reading", "viewer",
            "slow_clients", "collectors", "mpi.causes", "mpi.waits", "mpi.stalls", "mpi.stops",
-           "mpi.gains", "mpi.hangs", "mpi.overhead", "mpi.slowdown", "phases"]
+           "mpi.gains", "mpi.hangs", "mpi.overhead", "phases"]
 
 
 def module(name: str, *flags: object) -> list[object]:
@@ -24,6 +24,9 @@ def corrin_file(folder: Path, nodes: int) -> Path:
 
 def commands(folder: Path) -> Iterator[list[object]]:
     yield from map(module, MODULES)
+    full_hosts = ["--hosts", 1, 12, "--cases", 40, 400, 4000, "400-noisy"]
+    yield module("mpi.held", *full_hosts)
+    yield module("mpi.slowdown", "--whole", *full_hosts)
     yield [product.program("op_cost"), "--benchmark_repetitions=3"]
     yield [product.program("fill_night"), "--store", folder / "night", "--generations", 864_000]
     yield [product.program("store_sim"), "--seeds", 10_000]

@@ -13,6 +13,10 @@ from pathlib import Path
 
 SWITCH = re.compile(r"\s*(.+?)\s+\[(\d+)\]\s+([\d.]+): PERF_RECORD_SWITCH_CPU_WIDE (IN|OUT)")
 AGENT = "lastin-agent"
+OWN_THREADS = "lastin", "signal-witness"
+
+# The thread's name, the core, the time, and whether it got the core.
+Switch = tuple[str, str, float, bool]
 
 
 @dataclass(frozen=True)
@@ -32,20 +36,21 @@ class CoreTime:
 
 def tracer(cores: str, trace: Path) -> list[object]:
     return ["perf", "record", "-q", "-e", "dummy", "--switch-events", "-C", cores, "-o", trace,
-            "-k", "CLOCK_MONOTONIC", "--"]
+            "-k", "CLOCK_MONOTONIC", "-m", 2048, "--"]
 
 
-def read_switches(trace: Path) -> list[tuple[str, str, float, bool]]:
-    """The thread's name, the core, the time, and whether it got the core."""
+def read_switches(trace: Path) -> list[Switch]:
     script = subprocess.run(["perf", "script", "-i", trace, "--show-switch-events", "-F",
                              "comm,cpu,time"], capture_output=True, text=True, check=True).stdout
     return [(name, core, float(at), way == "IN") for name, core, at, way in SWITCH.findall(script)]
 
 
-def core_time(trace: Path, seconds: float) -> CoreTime:
-    """Over `seconds` from the end of MPI_Init, where the probes start their threads."""
-    switches = read_switches(trace)
-    first_s = next(at for name, _, at, _ in switches if name == "lastin-watchdog")
+def end_of_init_s(switches: list[Switch]) -> float:
+    """The probes start their threads at the end of MPI_Init."""
+    return next(at for name, _, at, _ in switches if name == "lastin-watchdog")
+
+
+def core_time(switches: list[Switch], first_s: float, seconds: float) -> CoreTime:
     by_thread: Counter[str] = Counter()
     entered: dict[str, float] = {}
     holds: dict[str, list[Hold]] = {}
@@ -53,7 +58,7 @@ def core_time(trace: Path, seconds: float) -> CoreTime:
     for name, core, at, inward in switches:
         if inward:
             entered[core] = at
-        elif not name.startswith("lastin") or not 0 <= entered.get(core, 0) - first_s < seconds:
+        elif not name.startswith(OWN_THREADS) or not 0 <= entered.get(core, 0) - first_s < seconds:
             after_ours.discard(core)
         else:
             by_thread[name] += round(1e9 * (at - entered[core]))

@@ -137,7 +137,8 @@ def slowdown(application: Application, rounds: int, in_turns: bool, bench: Bench
 def own_threads(application: Application, bench: Bench, table: Table) -> None:
     trace = bench.folder / "switches"
     seconds, _ = bench.run("lastin", application, footprint.tracer(bench.core_list, trace))
-    taken = footprint.core_time(trace, seconds)
+    switches = footprint.read_switches(trace)
+    taken = footprint.core_time(switches, footprint.end_of_init_s(switches), seconds)
     bytes_each = bench.stored_bytes("lastin") / 3 / bench.generations()[0]
     added_bytes = (bench.peak_memory_bytes("lastin", application)
                    - bench.peak_memory_bytes("plain", application))

@@ -1,69 +1,115 @@
-"""What all of lastin costs a program's loop, with no core to spare.
+"""What all of lastin costs a program's loop, with no core to spare. It needs root.
 
-Two jobs take turns on the same cores, between two lines that they print (turns.between_marks).
-Against a plain job stand a profiled one, a second plain one, and one with a planted slowdown.
-The figures count only if the control reads 0 and the planted slowdown is found.
+Each job is compared with a plain one. Beside lastin stand a control, which is a second plain job,
+and a job with a planted slowdown. The figures count only if the control reads 0 and the planted
+slowdown is found.
+
+With --whole the jobs run one after another, which needs a program whose plain runs repeat, as the
+model's do. Otherwise two jobs take turns on the same cores (turns.between_marks), which suits real
+programs. lastin looks into each of those stops, so turns overstate its cost.
 """
 
 import argparse
-import os
-import shlex
 import statistics
 import sys
+import tempfile
+from collections import defaultdict
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
 
 from bench import product
-from bench.figures import Table, median_and_range
-from bench.mpi import jobs, turns
-from bench.mpi.applications import Application
-from bench.mpi.overhead import PLAIN, Bench
+from bench.figures import Table
+from bench.mpi import full_hosts, loops, turns
+from bench.mpi.loops import Loop
 
-MARKS = b"loop begins", b"loop ends"
+PLANTED_PERCENT = 5
+TRUTHS = {"control": 0, "planted": PLANTED_PERCENT}
 
 
-def percent_slower(bench: Bench, programs: dict[str, Application], arm: str, first: bool) -> float:
-    pair = [arm, "plain"] if first else ["plain", arm]
-    seconds = dict(zip(pair, turns.between_marks(
-        {bench.fresh_folder(one): bench.command(one, programs[one]) for one in pair}, *MARKS)))
-    if arm == "lastin":
-        saved, unsaved = bench.generations()
-        if unsaved or not saved:
-            raise SystemExit(f"{saved} generations were saved, and {unsaved} not")
-    return 100 * (seconds[arm] / seconds["plain"] - 1)
+@dataclass
+class Arm:
+    name: str
+    loop: Loop
+    hosts: int
+    before: list[object] = field(default_factory=list)  # The launcher.
+    within: list[str] = field(default_factory=list)  # Each rank.
+
+
+def arms_for(loop: Loop, planted: Loop, options: argparse.Namespace) -> list[Arm]:
+    first = options.hosts[0]
+    arms = [Arm("lastin", loop, hosts, loops.profiler(Path("store"))) for hosts in options.hosts]
+    arms += [Arm(Path(library).name, loop, first, within=["env", f"LD_PRELOAD={library}"])
+             for library in options.preload]
+    return arms + [Arm(check, planted if check == "planted" else loop, first)
+                   for check in options.checks]
+
+
+def loop_seconds(arms: list[Arm], cores: list[int], scratch: Path, whole: bool) -> list[float]:
+    with ExitStack() as stack:
+        commands = {}
+        for arm in arms:
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
+            launcher = stack.enter_context(full_hosts.launcher(cores, arm.hosts))
+            commands[folder] = loops.on_cores(cores, *arm.before, *launcher, *arm.within,
+                                              *arm.loop.command)
+        loop = arms[0].loop
+        if whole:
+            spans = [loops.run_whole(command, loop, folder) for folder, command in commands.items()]
+            seconds = [end - begin for begin, end in spans]
+        else:
+            seconds = turns.between_marks(commands, loop.begin, loop.end)
+        for arm, folder in zip(arms, commands):
+            if arm.before:
+                loops.saved_generations(folder / "store")
+    return seconds
+
+
+def percents_slower(plain: Arm, arms: list[Arm], cores: list[int], scratch: Path,
+                    options: argparse.Namespace) -> dict[int, list[float]]:
+    """By the arm's index. The order of the jobs changes from round to round."""
+    indices = list(range(len(arms)))
+    percents = defaultdict(list)
+    for number in range(options.rounds):
+        for group in [indices] if options.whole else [[index] for index in indices]:
+            order = [len(arms), *group]
+            order = order[number % len(order):] + order[:number % len(order)]
+            seconds = dict(zip(order, loop_seconds([[*arms, plain][index] for index in order],
+                                                   cores, scratch, options.whole)))
+            for index in group:
+                percents[index].append(100 * (seconds[index] / seconds[len(arms)] - 1))
+    return percents
 
 
 def main(arguments: list[str]) -> bool:
     parser = argparse.ArgumentParser(prog="bench.mpi.slowdown", description=__doc__)
-    parser.add_argument("--pairs", type=int, default=8)
-    parser.add_argument("--sums", type=int, default=1_200)
-    parser.add_argument("--exchanges", type=int, default=10, help="before each sum")
-    parser.add_argument("--cells", type=int, default=150_000, help="before each exchange")
-    parser.add_argument("--planted", type=float, default=5, help="percent more sums")
+    loops.add_options(parser)
+    parser.add_argument("--whole", action="store_true", help="time whole runs, with no stops")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--checks", nargs="*", choices=TRUTHS, help="default: all that apply")
+    parser.add_argument("--preload", action="append", default=[], metavar="LIBRARY",
+                        help="another profiler, to time beside lastin")
     options = parser.parse_args(arguments)
-    *cores, own_core = sorted(os.sched_getaffinity(0))
-    more_sums = round(options.sums * options.planted / 100)
-    if not cores or options.pairs < 2 or more_sums < 1:
-        parser.error("it needs two cores, two pairs, and at least one planted sum")
-    os.sched_setaffinity(0, [own_core])
+    if options.checks is None:
+        options.checks = ["control"] if options.program else list(TRUTHS)
+    if options.program and "planted" in options.checks:
+        parser.error("a slowdown can be planted only in the model")
+    cores = full_hosts.take_cores(options.ranks)
 
-    ours = f"{shlex.quote(str(product.program('lastin')))} mpi --store out -- {PLAIN}"
-    truths = {"control": 0, "planted": 100 * more_sums / options.sums}
     sound = True
-    with product.scratch() as folder:
-        bench = Bench(folder, cores, {"lastin": ours, **dict.fromkeys(["plain", *truths], PLAIN)})
-        model = jobs.OPENMPI.build(product.ROOT / "bench" / "mpi" / "halos.c", folder)
-        programs = {
-            arm: Application("halos", [model, options.sums + more_sums * (arm == "planted"),
-                                       options.exchanges, options.cells], None, "")
-            for arm in bench.arms}
-        table = Table("Job", "Slowdown, %", "Standard error", "Median and range")
-        for arm in *truths, "lastin":
-            costs = [percent_slower(bench, programs, arm, pair % 2 == 1)
-                     for pair in range(options.pairs)]
-            mean, error = statistics.mean(costs), statistics.stdev(costs) / len(costs) ** 0.5
-            table.row(arm, f"{mean:.2f}", f"{error:.2f}", median_and_range(costs))
-            sound = sound and abs(mean - truths.get(arm, mean)) < truths["planted"] / 4
+    table = Table("Loop", "Job", "Hosts", "Slowdown, %", "Each round")
+    with product.scratch() as scratch:
+        for loop, planted in zip(loops.chosen(options, scratch),
+                                 loops.chosen(options, scratch, 1 + PLANTED_PERCENT / 100)):
+            arms = arms_for(loop, planted, options)
+            plain = Arm("plain", loop, options.hosts[0])
+            for index, percents in percents_slower(plain, arms, cores, scratch, options).items():
+                arm, mean = arms[index], statistics.mean(percents)
+                table.row(loop.name, arm.name, arm.hosts, f"{mean:.2f}",
+                          ", ".join(f"{percent:.2f}" for percent in percents))
+                sound = sound and abs(mean - TRUTHS.get(arm.name, mean)) < PLANTED_PERCENT / 4
     if not sound:
-        print("The control or the planted slowdown is off. Use more pairs, or a calmer machine.")
+        print("The control or the planted slowdown is off. Use more rounds, or a calmer machine.")
     return sound
 
 

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from bench.mpi import footprint
 
-# lastin syncs its records this often, so each turn has its one sync.
+# A little longer than lastin's beat, so that each turn has its share of lastin's work.
 TURN_S = 0.4
 LONGEST_START_S = 120
 
@@ -99,7 +99,8 @@ class MarkedJob:
         while mark not in self.printed and (left_s := began + most_s - time.monotonic()) > 0:
             if select.select([self.output], [], [], left_s)[0]:
                 if not (text := os.read(self.output, 1 << 16)):
-                    raise SystemExit(f"{self.folder.name} ended before it printed {mark!r}")
+                    raise SystemExit(f"{self.folder.name} ended before it printed {mark!r}:\n"
+                                     + (self.folder / "errors").read_text())
                 self.printed += text
         ran_s = time.monotonic() - began
         self.processes = self.processes or footprint.processes_in(self.folder)
@@ -114,7 +115,8 @@ def between_marks(commands: dict[Path, list[str]], begin: bytes, end: bytes) -> 
     with ExitStack() as at_end:
         for folder, command in commands.items():
             process = at_end.enter_context(subprocess.Popen(
-                command, cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
+                command, cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                stderr=at_end.enter_context((folder / "errors").open("w"))))
             at_end.callback(resume, folder)
             assert process.stdout
             jobs.append(MarkedJob(folder, process.stdout.fileno()))
