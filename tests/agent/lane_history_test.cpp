@@ -118,6 +118,21 @@ TEST(LaneHistory, AnEntryThatIsWrittenLateDoesNotPassForTheOneThatItOverwrote) {
   EXPECT_EQ(read.history.seek(read.clock.at(kMilli + 100 * kMicro)).position, kNoPosition);
 }
 
+TEST(LaneHistory, AWideRingKeepsItsLapAndLeavesTheOtherLanesAlone) {
+  constexpr std::uint64_t kWritten = timeline::EntryRing::kWideSize + 100;
+  const mpi_sim::Segments segments(1);
+  segments[0].widen_first_lane();
+  for (timeline::Lane& lane : std::span(segments[0].lanes).first(2)) {
+    for (std::uint64_t position = 0; position < kWritten; ++position)
+      lane.entries.push({kMilli + position * kMicro, 0, timeline::kOtherOps, 0, 0, 0});
+  }
+  const ReadLane read(segments[0]);
+  for (const std::uint64_t position : {kWritten - 1, kWritten / 2, std::uint64_t{100}})
+    EXPECT_EQ(read.history.seek(read.clock.at(kMilli + position * kMicro)).position, position);
+  EXPECT_EQ(read.history.seek(read.clock.at(kMilli + 99 * kMicro)).position, kNoPosition);
+  EXPECT_TRUE(segments[0].lanes[1].entries.lapped(kWritten - timeline::EntryRing::kSize));
+}
+
 TEST(LaneHistory, AWaitForThousandsOfPeersIsForTheirWholeGroup) {
   using timeline::Action;
   const mpi_sim::Segments segments(1);

@@ -41,14 +41,13 @@ void MessageLog::scan_on(std::uint64_t position, auto visit) const {
 }
 
 std::optional<std::uint64_t> MessageLog::bytes_at(std::uint64_t position) const {
-  const auto& sizes = lane_.lane_->sent_sizes;
-  const timeline::SizeClass size = sizes[position % sizes.size()].load(std::memory_order_relaxed);
+  const timeline::SizeClass size = lane_.slots_.sent_size(position).load(std::memory_order_relaxed);
   if (position + 1 >= lane_.head_ || size == timeline::SizeClass::unknown) return std::nullopt;
   return timeline::bytes_of(size);
 }
 
 timeline::Spread MessageLog::spread_at(std::uint64_t position) const {
-  return lane_.lane_->spread_at(lane_.opening_of(position));
+  return lane_.slots_.spread_at(lane_.opening_of(position));
 }
 
 bool MessageLog::is_in_call(std::uint64_t position,
