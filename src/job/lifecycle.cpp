@@ -276,6 +276,11 @@ void Lifecycle::on_timer(LocalTime now) {
     due_ = now + kRepeatNs;
   } else if (suspicion_) {
     fail(*suspicion_);
+  } else if (const std::uint64_t received = mesh_.work(Lane::application).received;
+             std::exchange(received_when_due_, received) != received &&
+             census_pause_ns_ == kMostCensusPauseNs) {
+    // Work still comes here, so a census would wake every node to learn that the run goes on.
+    due_ = now + kMostCensusPauseNs;
   } else {
     take_census();
   }

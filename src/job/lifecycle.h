@@ -127,6 +127,7 @@ class Lifecycle {
   bool work_done_ = false;
   bool confirming_ = false;  // This census follows the last at once.
   Nanos census_pause_ns_ = 0;
+  std::uint64_t received_when_due_ = 0;  // Of the application's work, when a census was last due.
   Tally tally_;
   std::optional<Tally> previous_tally_;
 
