@@ -11,7 +11,7 @@ Core::Core(NodeConfig config, Host& host, Nanos beat_ns)
     : config_(std::move(config)),
       host_(host),
       mesh_({config_.self, config_.layout.get(), config_.incarnation, config_.profile,
-             config_.stamp_period_ns, config_.clock, config_.recovers},
+             config_.stamp_period_ns, config_.clock, config_.recovers, config_.crowded},
             host, *this),
       detector_(*config_.layout, mesh_, config_.node_timeout_ns, config_.recovers),
       lifecycle_(*config_.layout, mesh_, detector_, *this),

@@ -31,6 +31,10 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void on_exit_notice(const FailureReason& reason, bool clean = false);
   [[nodiscard]] LocalTime next_timer() const;
   void on_timer();
+  // Whether its timer may be tens of milliseconds late, and had better be than wake the node.
+  [[nodiscard]] bool timer_can_wait(LocalTime now) const {
+    return config_.crowded && started_ && !ending() && !mesh_.lossy(now);
+  }
   // It delivers at most `limit` of the profiler's deferred messages, and sends their results only
   // if that was enough. A host that passes a limit must come back while has_deferred() holds.
   void flush(std::size_t limit = kAllDeferred);

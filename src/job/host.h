@@ -20,6 +20,8 @@ struct NodeConfig {
   bool profile = true;
   bool traces_ops = true;  // An agent has the ranks' timelines instead.
   std::uint32_t workers = 1;
+  // Its host has so many nodes to a core that each wake-up lengthens every node's step.
+  bool crowded = false;
   Nanos tie_ns = 100;
   Nanos node_timeout_ns = 120 * kSecond;
   Nanos stamp_period_ns = 100 * kMilli;

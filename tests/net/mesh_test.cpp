@@ -18,8 +18,10 @@ struct Weather {
 class Network {
  public:
   struct End final : Wire, Mesh::Receiver {
-    End(Network& owner, NodeId self)
-        : network(owner), mesh({self, &owner.layout_, 1, true, 100 * kMilli}, *this, *this) {}
+    End(Network& owner, NodeId self, bool crowded)
+        : network(owner),
+          mesh({self, &owner.layout_, 1, true, 100 * kMilli, ClockId::own, false, crowded}, *this,
+               *this) {}
 
     LocalTime now() override { return {clock.read(network.now_ns)}; }
     void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override {
@@ -50,12 +52,14 @@ class Network {
     std::vector<std::string> said;
   };
 
-  Network(std::uint32_t nodes, bool far, Weather weather, std::uint32_t nodes_per_host = 1)
+  Network(std::uint32_t nodes, bool far, Weather weather, std::uint32_t nodes_per_host = 1,
+          bool crowded = false)
       : layout_(run_of(nodes, far, nodes_per_host), 1),
         far_(far),
         weather_(weather),
         random_(*rc::gen::arbitrary<std::uint32_t>()) {
-    for (std::uint32_t node = 0; node < nodes; ++node) ends.emplace_back(*this, NodeId{node});
+    for (std::uint32_t node = 0; node < nodes; ++node)
+      ends.emplace_back(*this, NodeId{node}, crowded);
   }
 
   void run_for(Nanos length_ns) {
@@ -175,8 +179,18 @@ RC_GTEST_PROP(Mesh, BothEndsOfEachLinkToADeafHostFindItBrokenAndNoOther, ()) {
   check();
 }
 
+RC_GTEST_PROP(Mesh, SendsOnlyTheMessagesOfSlowStepsOnACrowdedHost, ()) {
+  Network network(2, false, {}, 1, true);
+  const Nanos half_step_ns = between(45, 110) * kMilli;
+  for (std::uint32_t turn = 0; turn < 20; ++turn) {
+    network.ends[turn % 2].mesh.send(NodeId{1 - turn % 2}, message_of(MessageType::mail, ""));
+    network.run_for(half_step_ns);
+  }
+  RC_ASSERT(network.ends[0].said.size() + network.ends[1].said.size() == 20U);
+}
+
 RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
-  Network network(2, one_in(2), draw_weather());
+  Network network(2, one_in(2), draw_weather(), 1, one_in(2));
   if (one_in(2)) network.ends[1].mesh.watch(NodeId{0});
   std::array<std::array<std::vector<std::string>, kLanes>, 2> expected;
   for (int i = 0; i < 40; ++i) {

@@ -31,8 +31,10 @@ constexpr Nanos kCatchUpPeriodNs = 10 * kMicro;
 // About what the outliers of a ring's entries come to, if some op is unusual in every step.
 constexpr std::size_t kRingSlotBytes = std::size_t{640} << 10;
 
-NodeConfig with_workers(NodeConfig config, std::uint32_t workers) {
+NodeConfig config_on(const PosixHost& host, std::uint32_t workers) {
+  NodeConfig config = host.node_config();
   config.workers = workers;
+  config.crowded = workers_per_core(host.nodes_on_host(), 1) > SpinPolicy::kMostTakingTurns;
   return config;
 }
 
@@ -62,7 +64,7 @@ class ThreadedProcess final : public Process {
  public:
   ThreadedProcess(Membership membership, std::uint32_t workers, ClockSkew skew)
       : host_(std::move(membership), skew),
-        node_(with_workers(host_.node_config(), workers), host_, kReturnNs),
+        node_(config_on(host_, workers), host_, kReturnNs),
         listener_(host_, workers) {
     node_.guard([&] {
       node_.profiler()->occupy_memory();
