@@ -15,6 +15,7 @@
 #include "store/collector/sqlite_disk.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
+#include "support/built_files.h"
 #include "synthetic_solver.h"
 
 namespace lastin::query {
@@ -28,8 +29,8 @@ class ColumnsScan : public testing::Test {
   static void SetUpTestSuite() {
     folder = testing::TempDir() + "lastin-columns-XXXXXX";
     ASSERT_NE(mkdtemp(folder.data()), nullptr);
-    const auto command =
-        fmt::format("'{}' --store '{}' --generations {} --rows 1000", FILL_SOLVER, folder, kRows);
+    const auto command = fmt::format("'{}' --store '{}' --generations {} --rows 1000",
+                                     built_file("fill_solver"), folder, kRows);
     ASSERT_EQ(std::system(command.c_str()), 0);
     record_three_barriers();
     reader = open_store({folder});
@@ -46,7 +47,7 @@ class ColumnsScan : public testing::Test {
   // by only 40. Node 2 loses 7 in another op for each. There are more delays than a summary lists.
   static void record_three_barriers() {
     const RunInfo run{RunId{7}, "three", 1, 3, {{"h", NodeSet::of_range({}, NodeId{2})}}};
-    Recording recording({folder}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
+    Recording recording({folder}, built_file("lastin"));
     recording.begin(run);
     const auto shipper = start_shipper({run, {}, recording.collectors(), recording.key()});
     for (const auto& [id, name] : {std::pair(1U, "a"), {2, "b"}, {3, "c"}}) {

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "query/why_text.h"
+#include "support/built_files.h"
 #include "synthetic_night.h"
 #include "synthetic_solver.h"
 
@@ -17,8 +18,9 @@ class Golden : public testing::Test {
   void check(bool with_json = true) {
     std::string text = why_text(source_, answer_, Links::that_matter);
     if (with_json) text += "\n" + why_json(source_, answer_);
-    const std::string path = fmt::format(
-        "{}/{}.txt", GOLDEN_DIR, testing::UnitTest::GetInstance()->current_test_info()->name());
+    const std::string path =
+        fmt::format("{}/{}.txt", built_file("golden"),
+                    testing::UnitTest::GetInstance()->current_test_info()->name());
     if (std::getenv("LASTIN_UPDATE_GOLDEN") != nullptr) std::ofstream(path) << text;
     std::ostringstream expected;
     expected << std::ifstream(path).rdbuf();

@@ -17,6 +17,7 @@
 #include "query/top.h"
 #include "query/windows.h"
 #include "store/reader/store.h"
+#include "support/built_files.h"
 #include "synthetic_night.h"
 
 namespace lastin::query {
@@ -33,13 +34,12 @@ class Scan : public testing::Test {
     folder = testing::TempDir() + "lastin-scan-XXXXXX";
     ASSERT_NE(mkdtemp(folder.data()), nullptr);
     // Collectors that stop leave their summaries unfinished, so these stay until that is done.
-    const Recording collectors({folder},
-                               std::filesystem::path(FILL_NIGHT).replace_filename("lastin"));
+    const Recording collectors({folder}, built_file("lastin"));
     for (const char* flags :
          {"--generations 35000 --rough", "--run slower --generations 2000 --slower-ns 1500000",
           "--run short --generations 2000", "--run mpi --generations 50000 --mpi-ops 4"}) {
       const auto command =
-          fmt::format("'{}' --store '{}' --nodes 300 {}", FILL_NIGHT, folder, flags);
+          fmt::format("'{}' --store '{}' --nodes 300 {}", built_file("fill_night"), folder, flags);
       ASSERT_EQ(std::system(command.c_str()), 0);
     }
     reader = open_store({folder});

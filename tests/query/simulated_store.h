@@ -6,6 +6,7 @@
 #include "mpi_sim/job.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
+#include "support/built_files.h"
 
 namespace lastin::query {
 
@@ -41,7 +42,7 @@ class SimulatedStore {
   Reader& record(const RunInfo& run, const std::function<void(Shipper&)>& write) {
     reader_.reset();
     {
-      Recording recording({folder_}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
+      Recording recording({folder_}, built_file("lastin"));
       recording.begin(run);
       const auto shipper = start_shipper({run, {}, recording.collectors(), recording.key()});
       write(*shipper);

@@ -19,6 +19,7 @@
 #include "query/top.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
+#include "support/built_files.h"
 
 namespace lastin::query {
 namespace {
@@ -60,8 +61,7 @@ class StepNumbers : public testing::Test {
     cache = folder_ + "-cache";
     setenv("XDG_CACHE_HOME", cache.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): none runs yet.
     const RunInfo run{RunId{7}, "model", 1, 2, {{"h", NodeSet::of_range({}, NodeId{1})}}, true};
-    recording_.emplace(StoreAddress{folder_},
-                       std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
+    recording_.emplace(StoreAddress{folder_}, built_file("lastin"));
     recording_->begin(run);
     sink_.shipper = start_shipper({run, {}, recording_->collectors(), recording_->key()});
     recorder_.open(kWorld, {"world", run.hosts[0].nodes});

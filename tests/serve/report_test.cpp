@@ -5,6 +5,7 @@
 
 #include "query/profile.h"
 #include "store/reader/store.h"
+#include "support/built_files.h"
 
 namespace lastin::serve {
 namespace {
@@ -12,8 +13,9 @@ namespace {
 TEST(ReportSize, HoldsWhenTheTableOfRanksAloneWouldPassIt) {
   std::string folder = testing::TempDir() + "lastin-report-XXXXXX";
   ASSERT_NE(mkdtemp(folder.data()), nullptr);
-  const std::string fill = fmt::format(
-      "{} --store {} --ranks 16384 --generations 10 --walked-share 0", FILL_SOLVER, folder);
+  const std::string fill =
+      fmt::format("{} --store {} --ranks 16384 --generations 10 --walked-share 0",
+                  built_file("fill_solver"), folder);
   ASSERT_EQ(std::system(fill.c_str()), 0);
   {
     const std::unique_ptr<Reader> reader = open_store({folder});

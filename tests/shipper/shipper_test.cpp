@@ -11,6 +11,7 @@
 
 #include "query/catalog.h"
 #include "store/reader/store.h"
+#include "support/built_files.h"
 
 namespace {
 
@@ -66,7 +67,7 @@ class ShipperTest : public testing::Test {
   void restart_third_collector_after(std::string_view command) {
     const std::filesystem::path program = address_.dir / "start";
     std::ofstream(program) << "#!/bin/sh\ncase $* in *collector-2*) " << command << ";; esac\n"
-                           << "exec '" LASTIN_PROGRAM "' \"$@\"\n";
+                           << "exec '" << built_file("lastin") << "' \"$@\"\n";
     permissions(program, std::filesystem::perms::owner_all);
     recording_.emplace(address_, program);
   }
@@ -78,7 +79,7 @@ class ShipperTest : public testing::Test {
   query::Json run_row() { return query::runs(*open_store(address_), run_.name).items.at(0); }
 
   const StoreAddress address_{testing::TempDir() + "lastin-shipper-" + std::to_string(getpid())};
-  std::optional<Recording> recording_{std::in_place, address_, LASTIN_PROGRAM};
+  std::optional<Recording> recording_{std::in_place, address_, built_file("lastin")};
   RunInfo run_;
 };
 

@@ -7,6 +7,7 @@
 #include "store/log/socket_channel.h"
 #include "store/reader/poll.h"
 #include "store/reader/store.h"
+#include "support/built_files.h"
 
 namespace lastin {
 namespace {
@@ -16,7 +17,7 @@ TEST(Daemon, ACallerOfAnotherProtocolVersionIsToldThisOnes) {
       testing::TempDir() + "lastin-daemon-" + std::to_string(getpid());
   std::optional<std::string> reply;
   {
-    const Recording store({dir}, LASTIN_PROGRAM);
+    const Recording store({dir}, built_file("lastin"));
     SocketChannel channel(store.collectors(), store.key());
     Poll poll(channel, List{}, all_slots(1));
     ASSERT_TRUE(poll.within(60 * kSecond, [&] { return poll.voters()[0].reply.has_value(); }));
@@ -35,7 +36,7 @@ TEST(Daemon, OneThatARunCannotReachDoesNotCallItAbandoned) {
   const RunInfo live{RunId{1}, "live"};
   const RunInfo dead{RunId{2}, "dead"};
   {
-    const Recording store({dir}, LASTIN_PROGRAM);
+    const Recording store({dir}, built_file("lastin"));
     const auto connect = [&](const RunInfo& run, NodeId node, std::size_t collectors) {
       auto channel = std::make_unique<SocketChannel>(store.collectors(), store.key());
       Poll(*channel, Write{{{run}}, {}, Heartbeat{run.id, node}}, all_slots(collectors))
