@@ -1,4 +1,4 @@
-"""Open bugs are tests too. Each is in known/, and names its line of the README's known issues:
+"""Open bugs are tests too. Each is in known/, and names its line of docs/known-issues.md:
 
     @known_issue("top-misses-a-node")
     def test_top_names_the_slow_node(lastin):
@@ -22,7 +22,7 @@ from pathlib import Path
 import pytest
 
 FOLDER = Path(__file__).resolve().parent / "known"
-README = FOLDER.parents[2] / "README.md"
+PAGE = FOLDER.parents[2] / "docs" / "known-issues.md"
 
 TRIES = 10
 CONTROL = int(os.environ.get("LASTIN_CONTROL", 0))
@@ -70,10 +70,9 @@ def is_known_issue(item, error):
 
 
 def listed():
-    section = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return set(re.findall(r"`([a-z0-9.]+(?:-[a-z0-9.]+)+)`", section))
+    return set(re.findall(r"`([a-z0-9.]+(?:-[a-z0-9.]+)+)`", PAGE.read_text()))
 
 
 if __name__ == "__main__":
     print(f"Known issues: {len(listed())}, each with a test that is expected to fail. "
-          "README.md lists them.")
+          "docs/known-issues.md lists them, and `make test-second` runs those tests.")

@@ -1,5 +1,5 @@
 """A test that does not run is a failure, in each of the three frameworks. So is one that is
-expected to fail, unless it is a known issue of the README."""
+expected to fail, unless it is one of docs/known-issues.md."""
 
 import fnmatch
 import re
