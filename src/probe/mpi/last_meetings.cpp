@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "probe/mpi/agent_link.h"
+#include "probe/mpi/library_version.h"
 #include "probe/mpi/nesting.h"
 #include "probe/mpi/process.h"
 #include "probe/mpi/roomy_stack.h"
@@ -23,21 +24,9 @@ namespace {
 
 constexpr double kUsualNodeTimeoutS = 120;
 
-// The number after `prefix` in the library's account of itself, or 0 if that begins otherwise.
-long version_of(std::string_view prefix) {
-  const Buffer<char> version(MPI_MAX_LIBRARY_VERSION_STRING);
-  int length = 0;
-  if (version.data() == nullptr) return 0;
-  PMPI_Get_library_version(version.data(), &length);
-  if (!std::string_view(version.data()).starts_with(prefix)) return 0;
-  return std::strtol(version.data() + prefix.size(), nullptr, 10);
-}
-
 // MPICH 4 fails if the last callback of MPI_COMM_SELF does, which must stay the program's, and else
 // goes on to the world's. Its older relatives leave those out after a failure, and do not fail.
-MPI_Comm called_back_last() {
-  return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
-}
+MPI_Comm called_back_last() { return mpich_version().first >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF; }
 
 // With threads, Open MPI sends over TCP under a lock that a thread cannot take twice.
 bool holds_a_connections_lock() {
@@ -75,7 +64,7 @@ bool LastMeetings::library_has_none() {
 bool LastMeetings::has_later_callbacks() const {
   if (!kSomeMayStayAway) return has_delete_callbacks();
   constexpr int kMostKeys = 1 << 16;  // Its own limit.
-  const long open_mpi = version_of("Open MPI v");
+  const long open_mpi = version_of("Open MPI v").first;
   if (open_mpi == 0 || open_mpi > 4) return false;
   for (int key = own_key_ + 1; key < kMostKeys; ++key) {
     void* value = nullptr;

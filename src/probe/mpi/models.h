@@ -148,18 +148,26 @@ struct Persistent {
   }
 };
 
+// Only a status tells whom a receive or probe for any source matched, if it has no request. These
+// calls return their error, so a library does nothing else with a status than to fill it in.
+inline void lend_status(MPI_Status*& status, MPI_Status& own) {
+  if (status == MPI_STATUS_IGNORE) status = &(own = {});
+}
+
 // The last argument returns a status, which says whom a wildcard matched. `Message`, if given,
 // returns a matched message.
 template <class What, std::size_t Message = 0>
 struct WithStatus : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
-    MPI_Status own{};
-    MPI_Status*& status = last_arg(args...);
-    if (status == MPI_STATUS_IGNORE) status = &own;
     Plan plan = enter<What>(thread, caller, args...);
+    const bool is_wildcard =
+        !std::is_same_v<decltype(caller), const Usual&> && plan.peers.size != 0;
+    MPI_Status own;
+    MPI_Status*& status = last_arg(args...);
+    if (is_wildcard) lend_status(status, own);
     const int result = real(args...);
     note_payload<What>(thread, result, args...);
-    if (result == MPI_SUCCESS) resolve(plan, *status);
+    if (is_wildcard && result == MPI_SUCCESS) resolve(plan, *status);
     if constexpr (Message != 0) {
       if (result == MPI_SUCCESS) keep(*arg<Message>(args...), plan);
     }
@@ -190,14 +198,15 @@ struct Polled {
 template <class What, std::size_t Message = 0>
 struct PolledProbe {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
-    MPI_Status own{};
+    const bool is_wildcard = arg<0>(args...) == MPI_ANY_SOURCE;
+    MPI_Status own;
     MPI_Status*& status = last_arg(args...);
-    if (status == MPI_STATUS_IGNORE) status = &own;
+    if (is_wildcard) lend_status(status, own);
     thread.poll(caller);
     const int result = real(args...);
     if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return thread.poll_failed(), result;
     Plan plan = plan_of<What>(args...);
-    resolve(plan, *status);
+    if (is_wildcard) resolve(plan, *status);
     if constexpr (Message != 0) {
       keep(*arg<Message>(args...), plan);
     } else if (thread.lane().has_found(plan.posts[0])) {

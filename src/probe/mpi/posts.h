@@ -34,6 +34,10 @@ struct Plan {
   bool synchronises = false;  // If it blocks, no member leaves before all have entered.
   Peers peers;                // For a receive, whose status may have to be read.
 
+  // MPICH 4.0 leaves the status of MPI_Isendrecv unset.
+  [[nodiscard]] bool status_names_sender() const {
+    return peers.size != 0 && posts[1].action == Action::none;
+  }
   // No loop, so that a wrapper's plan lies in registers, and what is constant in it costs nothing.
   void each_post(auto visit) const {
     visit(0, posts[0], roles[0]);

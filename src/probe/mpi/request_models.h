@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "probe/mpi/ignored_statuses.h"
 #include "probe/mpi/models.h"
 
 namespace lastin::mpi {
@@ -111,9 +112,11 @@ struct Complete {
                       MPI_Status* own_statuses, auto... args) {
     const std::span<MPI_Request> requests = requests_of(args...);
     MPI_Status*& statuses = last_arg(args...);
-    // Only a wildcard's is needed, and the library is quicker without them.
-    if (process.any_wildcard.load(std::memory_order_relaxed) && statuses == Which::ignored()) {
-      statuses = own_statuses;
+    if constexpr (!kRequestsShowStatuses) {
+      if (process.any_wildcard.load(std::memory_order_relaxed) && statuses == Which::ignored()) {
+        const Lock lock = lock_calls(caller);
+        if (holds_a_wildcard({handles, requests.size()})) statuses = own_statuses;
+      }
     }
     Thread::Lane& lane = thread.lane();
     if constexpr (Blocks) {
@@ -123,18 +126,21 @@ struct Complete {
     }
 
     const int result = real(args...);
+    if constexpr (!kRequestsShowStatuses && Blocks && std::is_same_v<Which, All>) {
+      if (statuses == own_statuses) free_as_if_ignored(requests, statuses);
+    }
     const auto each_done = [&](auto visit) {
       const Lock lock = lock_calls(caller);
       const auto done = [&](int index, int status) {
         if (handles[index] == bits_of(MPI_REQUEST_NULL)) return;
-        visit(pending.find(handles[index]), requests[index] != MPI_REQUEST_NULL, status);
+        visit(pending.find(handles[index]), requests[index] != MPI_REQUEST_NULL, index, status);
       };
       if (result == MPI_SUCCESS) Which::each(done, args...);
     };
     if constexpr (!Blocks) {
       // A request that lives on must not end the wait for those that are polled beside it.
       bool news = result != MPI_SUCCESS;
-      each_done([&](Pending* request, bool lives_on, int /*status*/) {
+      each_done([&](Pending* request, bool lives_on, int /*index*/, int /*status*/) {
         news = news || request == nullptr || !lives_on || !request->spent;
         if (request != nullptr) request->spent = lives_on;
       });
@@ -142,14 +148,14 @@ struct Complete {
       lane.enter_after_polls(thread.op_ending_at(caller), {});
     }
     if (Blocks ? lane.returned() : lane.returned_from_polls()) {
-      each_done([&](const Pending* request, bool /*lives_on*/, int status) {
+      each_done([&](const Pending* request, bool /*lives_on*/, int index, int status) {
         if (request == nullptr) return;
         if (request->is_message) return thread.await({{request->message}});
         Plan plan = request->other;
-        // MPICH 4.0 leaves the status of MPI_Isendrecv unset.
-        if (plan.peers.size != 0 && plan.posts[1].action == Action::none &&
-            statuses != Which::ignored()) {
-          resolve(plan, statuses[status]);
+        if (plan.status_names_sender()) {
+          const MPI_Status* const matched =
+              statuses != Which::ignored() ? &statuses[status] : status_in(handles[index]);
+          if (matched != nullptr) resolve(plan, *matched);
         }
         thread.await(plan);
       });

@@ -39,6 +39,7 @@
 #pragma weak PMPI_Lookup_name
 #pragma weak PMPI_Publish_name
 #pragma weak PMPI_Query_thread
+#pragma weak PMPI_Request_free
 #pragma weak PMPI_Test
 #pragma weak PMPI_Type_get_extent_x
 #pragma weak PMPI_Type_get_true_extent_x
