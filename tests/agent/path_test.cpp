@@ -7,17 +7,27 @@
 namespace lastin::agent {
 namespace {
 
-Path sent(const Path& path) {
-  ByteWriter out;
-  path.encode(out);
-  ByteReader in(out.view());
-  return Path::decode(in);
-}
+// From one agent to another.
+struct Stream {
+  Path pass(Path path) {
+    ByteWriter out;
+    std::move(path).encode(out, sent);
+    bytes = out.size();
+    ByteReader in(out.view());
+    return Path::decode(in, heard);
+  }
+
+  LabelPool pool;
+  SentLabels sent;
+  HeardLabels heard{pool};
+  std::size_t bytes = 0;  // Of the last path.
+};
 
 RC_GTEST_PROP(Path, KeepsAllTimeAndLeadsToEachCauseHoweverItIsFoldedOrSent, ()) {
   const auto most_links = between<std::uint32_t>(1, 12);
   const auto count = between<std::uint32_t>(1, 40);
   Path path(most_links);
+  Stream stream;
   Nanos total_ns = 0;
   std::map<NodeId, Nanos> excess_ns;
   for (std::uint32_t i = 0; i < count; ++i) {
@@ -36,7 +46,7 @@ RC_GTEST_PROP(Path, KeepsAllTimeAndLeadsToEachCauseHoweverItIsFoldedOrSent, ()) 
       excess_ns[link.node] += link.duration_ns;
     }
     if (one_in(20)) path.add_gap(kMilli), total_ns += kMilli;
-    if (one_in(3)) path = sent(path);
+    if (one_in(3)) path = stream.pass(std::move(path));
   }
   const bool whole = count <= most_links && path.gaps_ns() == 0;
   const auto [chain, causes, shares] = std::move(path).finish();
@@ -52,6 +62,48 @@ RC_GTEST_PROP(Path, KeepsAllTimeAndLeadsToEachCauseHoweverItIsFoldedOrSent, ()) 
     RC_ASSERT(cause.excess_ns() == excess_ns[cause.node]);
     RC_ASSERT(raw(chain.links.at(cause.link.value()).op_id) == raw(cause.op_id));
   }
+}
+
+TEST(AgentPath, KeepsAllOfALinkBetweenHosts) {
+  const Activity activity{ThreadState::blocked, {Label("write", "io.c:3")}, 2 * kMilli};
+  Path path(8);
+  path.add({.node = NodeId{3}, .op = Label("output"), .duration_ns = 9 * kMilli});
+  path.describe(activity);
+  path.add({NodeId{4}, Label("sweep"), OpId{2}, kMilli});
+  const Link link = Stream().pass(std::move(path)).finish().chain.links.at(0);
+  ASSERT_NE(link.activity, nullptr);
+  EXPECT_EQ(link.activity->state, activity.state);
+  EXPECT_EQ(link.activity->stack, activity.stack);
+  EXPECT_EQ(link.activity->peers_ns, activity.peers_ns);
+}
+
+TEST(AgentPath, SpellsALabelOutOnceInAStreamThoughThatBeginsAnew) {
+  Stream stream;
+  for (std::size_t i = 0; i < 3 * kMostNumberedLabels; ++i) {
+    const Label op(std::string(100, 'x') + std::to_string(i));
+    std::size_t bytes = 0;
+    for (int turn = 0; turn < 3; ++turn) {
+      Path path(8);
+      path.add({NodeId{0}, op, OpId{1}, kMilli});
+      ASSERT_EQ(stream.pass(std::move(path)).latest().op, op);
+      bytes = stream.bytes;
+    }
+    ASSERT_LT(bytes, 50U);
+  }
+}
+
+TEST(AgentPath, StaysSmallAndKeepsItsTimeOverThousandsOfHosts) {
+  constexpr std::uint32_t kHops = 3'000;
+  Stream stream;
+  Path path(8);
+  for (std::uint32_t hop = 0; hop < kHops; ++hop) {
+    const Label op("op" + std::to_string(hop % 5));
+    path.add({NodeId{hop}, op, OpId{1}, kMilli});
+    path.spend(PathKind::op, NodeId{hop}, op, kMilli);
+    path = stream.pass(std::move(path));
+    ASSERT_LT(stream.bytes, 3'000U);
+  }
+  EXPECT_EQ(std::move(path).finish().shares.path_ns(), static_cast<double>(kHops * kMilli));
 }
 
 TEST(Path, ListsAFoldedRunOnceThoughItHoldsTwoCauses) {
