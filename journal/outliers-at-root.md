@@ -1,27 +1,30 @@
 # Keeping old outliers off the messages
 
-Unfinished. `alternatives/outliers_at_root.patch` applies to 9e7ef0d. It has not been compiled, tested or measured there.
-
 ## Problem
 
-On a crowded core a path gets a new outlier in most steps. Each message then carries all eight again ([runtime-speed.md](runtime-speed.md)).
+On a crowded core a path gets a new outlier in most steps. Each message then carries all eight again ([runtime-speed.md](runtime-speed.md)), and each node that
+adds one decodes, shrinks and encodes them all. On 1,000 processes and 32 cores, leaving outliers out altogether saved 42 of the 163 us that profiling added to a node's step.
 
-## The patch
+## Options
 
-At a trigger, node 0 takes the outliers off the summary and keeps them under a number, which messages carry instead.
-A walk that folds, or meets an earlier chain, goes by node 0 to get them back. By reading, it is not fit to land:
+| Option | Found |
+| --- | --- |
+| Each outlier stays on its node, and a message carries only a reference to the latest | Not built. Nobody knows when a reference has gone, so a barrier that turns rare finds its cause overwritten. Like runs cannot be summed either. |
+| Node 0 keeps the latest 16,384 summaries | An earlier draft. A rare barrier beside a fast one loses its answer. |
+| The same, and of older ones those whose largest outlier grew by 2% | A model's prototype, which saved 12 ± 3 us. By reading, the nearest older summary can be another path's, and so give a wrong cause. Each fold of any barrier also needed node 0. |
+| Stop parking while an old generation is open | Exact, but a barrier that is used once would end the gain a few minutes into every run. |
+| **The third, mended** | Below. |
 
-- Only barriers rooted at node 0 gain, and no foreign ones. The number needs its root beside it.
-- Node 0 keeps 16,384 summaries. A fold on an older one drops the generation, so a rare barrier beside a fast one could lose an answer.
-- Nothing is taken off a summary that has noted a loss.
-- Ops are still judged one by one.
+## Choice
 
-The patch also has a draft of `tests/sim/path_summary_test.cpp`, which has never run: bytes for each node and generation, and a rare barrier
-beside a fast one, with and without node 0. Its four limits on bytes are placeholders that fail, to print the true counts.
-Its 801 steps are too few to reach the limit of 16,384.
+At a trigger, node 0 takes the outliers off the summary, joins them to those that the same path parked before, and keeps them under the path's time. Messages carry that time,
+and only what has happened since. A walk that folds, or meets an earlier chain, goes by node 0 to get them back. A walk for another root does so only if that time lies within its generation.
 
-## What stands in the way of judging in bulk
+An old summary stands for later ones only with the outliers that all of them have, and only while each open generation's largest is among those. Otherwise the later one is kept too.
+If that list overflows, a generation whose cause may be forgotten is dropped, as with evictions.
 
-Also by reading. `Tracer::add_link` chooses between a queued op's precondition and its worker by the excess on both paths, and the op's messages carry
-the result at once. So the path's position, and the comparison with the baseline that feeds it, must stay on the path. What can leave it is `PathSummary::add`,
-which decodes, shrinks and encodes all outliers with three allocations, and the shared pointers in each `Origin` and `RingEntry`.
+## Prices
+
+- Only barriers rooted at node 0 gain, and none of another runtime.
+- A path that left the steps over 16,384 delayed triggers ago keeps its largest cause, to 2%, and may lack lesser ones.
+- If a record of another root is lost, the next one lists the lost delays only as far back as node 0's last trigger on its path.

@@ -49,7 +49,8 @@ Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
       starts_(starts),
       self_(self),
       ring_(ring_ops),
-      evictions_(self) {}
+      evictions_(self),
+      parked_(2 * ring_ops, starts, evictions_) {}
 
 Kind& Tracer::kind(std::string_view name, std::string_view source) {
   return kind(kind_id(name), Label(name, source));

@@ -14,6 +14,7 @@
 #include "inband/ring.h"
 #include "inband/start_table.h"
 #include "inband/worker_log.h"
+#include "record/parked_outliers.h"
 #include "record/totals.h"
 
 namespace lastin {
@@ -172,6 +173,8 @@ class Tracer {
   // Of a millisecond's excess or more.
   [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
   [[nodiscard]] const Evictions& evictions() const { return evictions_; }
+  // Only node 0 has any.
+  ParkedOutliers& parked() { return parked_; }
   // The kind's oldest run that has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> unended_run(const Kind& kind, LocalTime now) const;
   // With several workers: the same for every op that has one, with only its kind and times.
@@ -211,6 +214,7 @@ class Tracer {
   WorkerLog worker_log_;
   // Most ops need none of the rest.
   Evictions evictions_;
+  ParkedOutliers parked_;
   PathSummary likely_summary_;
   std::unordered_map<KindId, Kind> kinds_;
   LongRuns long_runs_;

@@ -64,7 +64,8 @@ void Walk::encode(ByteWriter& out) const {
   out.varint(sent);
   out.varint(found);
   if (found > 0) {
-    out.varint(way_home.size() << 1 | (folds ? 1U : 0U));
+    out.varint(way_home.size() << 2 | raw(ending));
+    if (ending == WalkEnd::held) out.id(held_by);
     for (const Leg& leg : way_home) leg.encode(out);
     summary.encode(out);
   }
@@ -82,9 +83,10 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks)};
   if (walk.found > 0) {
-    const std::size_t header = in.at_most(kMostLegsHome << 1 | 1);
-    walk.folds = (header & 1) != 0;
-    while (walk.way_home.size() < header >> 1) walk.way_home.push_back(Leg::decode(in));
+    const std::size_t header = in.at_most(kMostLegsHome << 2 | 3);
+    walk.ending = static_cast<WalkEnd>(header & 3);
+    if (walk.ending == WalkEnd::held) walk.held_by = in.id<Generation>();
+    while (walk.way_home.size() < header >> 2) walk.way_home.push_back(Leg::decode(in));
     walk.summary = PathSummary::decode(in, likely);
   }
   walk.links = in.rest();

@@ -57,8 +57,10 @@ struct Walk {
   std::size_t crossings = 0;  // Of other barriers, so far.
   std::size_t sent = 0;       // Links that the root has been sent.
   std::size_t found = 0;      // Those, and the ones in `links`.
-  bool folds = false;         // It takes no more links, and only fetches evicted outliers.
-  PathSummary summary;        // Of the last link found.
+  // Once it has one, it takes no more links, and only fetches outliers.
+  WalkEnd ending = WalkEnd::not_yet;
+  Generation held_by{};
+  PathSummary summary;  // Of the last link found.
   std::string_view links;
   // Outside its barrier's members: the legs that lead back to one, the last to be taken first.
   std::vector<Leg> way_home;

@@ -100,7 +100,7 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
   walk.next = release.from.op;
 }
 
-void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
+void Walker::report(Walk& walk) {
   const bool direct = walk.way_home.empty();
   const std::size_t way = direct ? 1 + post_.tree_to(walk.id.barrier, walk.root) : 0;
   PathSummaryStream& stream = to_roots_[{walk.root, way}];
@@ -114,15 +114,16 @@ void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
     Leg{walk.root, walk.id.barrier}.begin_message(out);
     out.id(MessageType::fragment);
   }
-  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view(), way}.encode(
-      post_.self(), stream, out);
+  Fragment{walk.id,   walk.sent,    walk.ending,   walk.held_by,
+           walk.next, walk.summary, links_.view(), way}
+      .encode(post_.self(), stream, out);
   post_.route_for(walk.id.barrier, direct ? walk.root : post_.self(), out.view());
   walk.sent = walk.found;
   links_.clear();
 }
 
 void Walker::pass_on(Walk& walk, const Leg& leg) {
-  if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
+  if (links_.size() > kCarriedBytes) report(walk);
   std::vector<Leg>& way_home = walk.way_home;
   if (way_home.size() == kMostLegsHome) {
     way_home.clear();
@@ -137,16 +138,24 @@ void Walker::pass_on(Walk& walk, const Leg& leg) {
   post_.route_for(leg.barrier, leg.to, out.view());
 }
 
+// Another root's records must not wait for node 0, unless their paths went through it.
+void Walker::end(Walk& walk, WalkEnd ending) {
+  walk.ending = ending;
+  const Nanos parked_ns = ending == WalkEnd::whole ? 0 : walk.summary.parked_ns;
+  if (parked_ns != 0 && (parked_ns > walk.since_ns || walk.root == NodeId{0})) {
+    if (post_.self() != NodeId{0}) return pass_on(walk, {NodeId{0}, walk.id.barrier});
+    parked_.unpark(walk.summary, walk.since_ns);
+  }
+  report(walk);
+}
+
 // The summary stands for the rest of the path, so it first gets back what this generation needs.
 void Walker::fold(Walk& walk) {
-  walk.folds = true;
-  while (const std::optional<Loss> loss = walk.summary.loss_after(walk.since_ns)) {
-    if (loss->node != post_.self()) return pass_on(walk, {loss->node, walk.id.barrier});
-    const Evictions::Eviction* eviction = evictions_.find(*loss);
-    if (eviction == nullptr) break;
-    walk.summary.recall(*loss, *eviction, walk.since_ns);
-  }
-  report(walk, WalkEnd::folded);
+  walk.ending = WalkEnd::folded;
+  walk.summary.recall(evictions_, walk.since_ns);
+  const std::optional<Loss> loss = walk.summary.loss_after(walk.since_ns);
+  if (loss && loss->node != post_.self()) return pass_on(walk, {loss->node, walk.id.barrier});
+  end(walk, WalkEnd::folded);
 }
 
 void Walker::on_walk(ByteReader& in) {
@@ -156,7 +165,8 @@ void Walker::on_walk(ByteReader& in) {
   std::vector<Leg>& way_home = walk.way_home;
   if (!way_home.empty() && post_.tree_to(walk.id.barrier, walk.root) != 0) way_home.clear();
   way_home.erase(std::ranges::find(way_home, post_.self(), &Leg::to), way_home.end());
-  if (walk.folds) return fold(walk);
+  if (walk.ending == WalkEnd::folded) return fold(walk);
+  if (walk.ending != WalkEnd::not_yet) return end(walk, walk.ending);
   const Kind* steady = nullptr;  // That of the latest op which queued, and is not occasional.
   for (const RingEntry* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
@@ -164,14 +174,15 @@ void Walker::on_walk(ByteReader& in) {
     if (Mark& mark = mark_of(walk.id, entry->id); mark.generation == walk.id.generation) {
       // Only a wrong word from a peer makes a loop, and going round it would fill the chain.
       const unsigned bit = 1U << walk.id.chain;
-      if ((mark.chains & bit) != 0) return report(walk, WalkEnd::folded);
+      if ((mark.chains & bit) != 0) return end(walk, WalkEnd::folded);
       if (mark.chains == 0 && !may_pass(walk, *entry)) {
         mark = {};
-        return report(walk, WalkEnd::folded);
+        return end(walk, WalkEnd::folded);
       }
       mark.chains |= bit;
     } else if (walk.found > 0) {
-      return report(walk, WalkEnd::held, mark.generation);
+      walk.held_by = mark.generation;
+      return end(walk, WalkEnd::held);
     }
     const WaitStalls* stalls = entry->release.stalls.get();
     const std::optional<RingEntry> hog =
@@ -187,7 +198,7 @@ void Walker::on_walk(ByteReader& in) {
     add_links(link, occasional, ends_walk, walk);
     if (!occasional || hog) steady = entry->kind;
     queued = release.by == DelayedBy::worker ? entry : nullptr;
-    if (ends_walk) return report(walk, WalkEnd::whole);
+    if (ends_walk) return end(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;
     // The two ends of a message are peers already.
     const bool by_message = release.by == DelayedBy::message;

@@ -12,6 +12,7 @@ class Walker {
   Walker(Tracer& tracer, const GenerationStarts& starts, Post& post)
       : ring_(tracer.ring()),
         evictions_(tracer.evictions()),
+        parked_(tracer.parked()),
         starts_(starts),
         post_(post),
         hogs_(tracer, post) {}
@@ -32,12 +33,14 @@ class Walker {
   Mark& mark_of(const WalkId& walk, OpId op);
   [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
   void add_links(const RingEntry& entry, bool occasional, bool ends_walk, Walk& walk);
-  void report(Walk& walk, WalkEnd ending, Generation held_by = {});
+  void report(Walk& walk);
+  void end(Walk& walk, WalkEnd ending);
   void pass_on(Walk& walk, const Leg& leg);
   void fold(Walk& walk);
 
   Ring& ring_;
   const Evictions& evictions_;
+  const ParkedOutliers& parked_;
   const GenerationStarts& starts_;
   Post& post_;
   OccasionalHogs hogs_;

@@ -24,6 +24,7 @@ constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
 // stream, zero means "as before", and what exceeds this counts the first words that are.
 constexpr std::uint64_t kLongestWhole = PathSummary::kMaxBytes + 1;
 constexpr std::size_t kWordBytes = 8;
+constexpr std::size_t kMostBriefBytes = PathSummary::kMaxBytes / 2;
 
 std::size_t common_words(std::string_view a, std::string_view b) {
   const std::size_t most = std::min(a.size(), b.size()) / kWordBytes;
@@ -50,16 +51,6 @@ Loss decode_loss(ByteReader& in) {
   const std::uint64_t count = in.varint();
   if (count == 0) return {};
   return {in.span_ns(), in.span_ns(), count, in.node(), in.varint()};
-}
-
-[[gnu::hot]] void encode_position(const PathPosition& position, ByteWriter& out) {
-  out.varint(position.depth);
-  out.zigzag(position.at_ns);
-  out.zigzag(position.excess_ns);
-}
-
-[[gnu::hot]] PathPosition decode_position(ByteReader& in) {
-  return {in.varint(), in.span_ns(), in.span_ns()};
 }
 
 // An op's peer is its node, so its number takes that place.
@@ -107,10 +98,7 @@ Outlier sum_of(const Outlier& earlier, Outlier later) {
 }
 
 bool can_sum(const Outlier& earlier, const Outlier& later, const GenerationStarts& starts) {
-  if (earlier.kind != later.kind || earlier.what.kind != later.what.kind ||
-      earlier.what.node != later.what.node || earlier.what.peer != later.what.peer) {
-    return false;
-  }
+  if (!earlier.is_like(later)) return false;
   // A run that stands out stays by itself, so that a chain can show it.
   const auto mean_ns = [](const Outlier& one) {
     return one.total_excess_ns() / (one.earlier_runs + 1);
@@ -236,7 +224,7 @@ void Evictions::keep(const Eviction& eviction, Loss& loss) {
 const Evictions::Eviction* Evictions::find(const Loss& loss) const {
   const Shelf& shelf = shelves_[size_class(loss.excess_ns)];
   const std::uint64_t age = shelf.count - loss.number;
-  if (age >= shelf.kept.size()) return nullptr;
+  if (loss.node != self_ || age >= shelf.kept.size()) return nullptr;
   const Eviction& found = shelf.kept[shelf.kept.size() - 1 - age];
   // So that a wrong word from a peer cannot make a loop.
   return found.earlier.count < loss.count ? &found : nullptr;
@@ -269,9 +257,9 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
   }
 }
 
-PathSummary::Contents PathSummary::contents() const try {
-  if (outliers_.view().empty()) return {};
-  ByteReader in(outliers_.view());
+PathSummary::Contents PathSummary::Contents::decode(std::string_view bytes) try {
+  if (bytes.empty()) return {};
+  ByteReader in(bytes);
   Contents all{{}, {decode_loss(in), decode_loss(in)}};
   all.outliers.reserve(kMaxOutliers + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
@@ -322,17 +310,30 @@ void PathSummary::Contents::shrink(const GenerationStarts& starts, Evictions* ev
   outliers.erase(least);
 }
 
-std::optional<Loss> PathSummary::loss_after(Nanos at_ns) const {
-  const Contents all = contents();
-  for (const Loss& loss : all.losses) {
-    const auto as_large = [&](const Outlier& one) {
-      return excess_after_ns(one, at_ns) >= loss.excess_ns;
-    };
-    if (loss.count > 0 && loss.at_ns > at_ns && std::ranges::none_of(all.outliers, as_large)) {
+SharedBytes PathSummary::Contents::fit(const GenerationStarts& starts, Evictions* evictions) {
+  ByteWriter out;
+  out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
+  for (encode(out); out.size() > kMaxBytes; encode(out)) shrink(starts, evictions);
+  return SharedBytes(out.view());
+}
+
+Nanos PathSummary::Contents::largest_after_ns(Nanos at_ns) const {
+  Nanos most_ns = 0;
+  for (const Outlier& one : outliers) most_ns = std::max(most_ns, excess_after_ns(one, at_ns));
+  return most_ns;
+}
+
+std::optional<Loss> PathSummary::Contents::loss_after(Nanos at_ns) const {
+  for (const Loss& loss : losses) {
+    if (loss.count > 0 && loss.at_ns > at_ns && largest_after_ns(at_ns) < loss.excess_ns)
       return loss;
-    }
   }
   return std::nullopt;
+}
+
+void PathSummary::Contents::admit(const Loss& loss) {
+  Loss& both = losses[size_class(loss.excess_ns)];
+  both = {std::max(both.excess_ns, loss.excess_ns), std::max(both.at_ns, loss.at_ns), 1};
 }
 
 void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
@@ -346,10 +347,7 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
     if (excess_ns(outlier.what) >= loss.excess_ns || stale) loss = {};
   }
   if (all.outliers.size() > kMaxOutliers) all.shrink(starts, evictions);
-  ByteWriter out;
-  out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
-  for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts, evictions);
-  outliers_ = SharedBytes(out.view());
+  outliers_ = all.fit(starts, evictions);
 }
 
 void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns) {
@@ -368,10 +366,36 @@ void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, 
   outliers_ = SharedBytes(out.view());
 }
 
-void PathSummary::encode(ByteWriter& out) const {
-  encode_position(end, out);
-  out.varint(outliers_.view().size() + 1);
-  out.bytes(outliers_.view());
+void PathSummary::recall(const Evictions& evictions, Nanos since_ns) {
+  while (const std::optional<Loss> loss = loss_after(since_ns)) {
+    const Evictions::Eviction* eviction = evictions.find(*loss);
+    if (eviction == nullptr) return;
+    recall(*loss, *eviction, since_ns);
+  }
+}
+
+[[gnu::hot]] void PathSummary::encode_head(std::uint64_t form, ByteWriter& out) const {
+  out.varint(end.depth);
+  out.zigzag(end.at_ns);
+  out.zigzag(end.excess_ns);
+  out.varint(form << 1 | (parked_ns != 0 ? 1U : 0U));
+  if (parked_ns != 0) out.zigzag(end.at_ns - parked_ns);
+}
+
+[[gnu::hot]] std::uint64_t PathSummary::decode_head(ByteReader& in) {
+  end = {in.varint(), in.span_ns(), in.span_ns()};
+  const std::uint64_t header = in.varint();
+  parked_ns = (header & 1) != 0 ? end.at_ns - in.span_ns() : 0;
+  return header >> 1;
+}
+
+[[gnu::hot]] bool PathSummary::is_brief(std::size_t outlier_bytes) const {
+  return outlier_bytes <= (parked_ns != 0 ? kMostBriefBytes : 0);
+}
+
+[[gnu::hot]] void PathSummary::encode(ByteWriter& out) const {
+  encode_head(outliers_.view().size() + 1, out);
+  if (has_outliers()) out.bytes(outliers_.view());
 }
 
 [[gnu::hot]] void PathSummary::take_outliers(std::string_view bytes, PathSummary& likely) {
@@ -381,43 +405,44 @@ void PathSummary::encode(ByteWriter& out) const {
 
 PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
   PathSummary summary;
-  summary.end = decode_position(in);
-  if (const std::uint64_t form = in.at_most(kLongestWhole); form > 0)
-    summary.take_outliers(in.bytes(form - 1), likely);
+  const std::uint64_t form = summary.decode_head(in);
+  if (form > kLongestWhole) throw Malformed("a summary is too long");
+  if (form > 1) summary.take_outliers(in.bytes(form - 1), likely);
   return summary;
 }
 
 [[gnu::hot]] void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
-  const bool whole = std::exchange(whole_, false);
-  if (!whole && summary.outliers_ == previous_.outliers_) {
-    encode_position(summary.end, out);
-    return out.varint(0);
-  }
   const std::string_view bytes = summary.outliers_.view();
-  if (const std::size_t kept = whole ? 0 : common_words(bytes, previous_.outliers_.view())) {
-    encode_position(summary.end, out);
-    out.varint(kLongestWhole + kept);
+  if (summary.is_brief(bytes.size())) return summary.encode(out);
+  const bool whole = std::exchange(whole_, false);
+  if (!whole && summary.outliers_ == previous_) return summary.encode_head(0, out);
+  if (const std::size_t kept = whole ? 0 : common_words(bytes, previous_.view())) {
+    summary.encode_head(kLongestWhole + kept, out);
     out.text(bytes.substr(kept * kWordBytes));
   } else {
     summary.encode(out);
   }
-  previous_ = summary;
+  previous_ = summary.outliers_;
 }
 
 [[gnu::hot]] PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
-  previous_.end = decode_position(in);
-  const std::string_view before = previous_.outliers_.view();
-  const std::uint64_t form = in.at_most(kLongestWhole + before.size() / kWordBytes);
-  if (form > kLongestWhole) {
+  PathSummary summary;
+  const std::uint64_t form = summary.decode_head(in);
+  if (form == 0) {
+    summary.outliers_ = previous_;
+  } else if (form > kLongestWhole) {
+    const std::string_view before = previous_.view();
+    if (form - kLongestWhole > before.size() / kWordBytes) throw Malformed("a summary is too long");
     std::array<char, PathSummary::kMaxBytes> bytes;  // NOLINT(*-member-init)
     std::size_t size = before.copy(bytes.data(), (form - kLongestWhole) * kWordBytes);
     const std::string_view rest = in.bytes(in.at_most(bytes.size() - size));
     size += rest.copy(bytes.data() + size, rest.size());
-    previous_.take_outliers({bytes.data(), size}, likely);
-  } else if (form > 0) {
-    previous_.take_outliers(in.bytes(form - 1), likely);
+    summary.take_outliers({bytes.data(), size}, likely);
+  } else if (form > 1) {
+    summary.take_outliers(in.bytes(form - 1), likely);
   }
-  return previous_;
+  if (!summary.is_brief(summary.outliers_.view().size())) previous_ = summary.outliers_;
+  return summary;
 }
 
 }  // namespace lastin

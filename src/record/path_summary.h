@@ -66,6 +66,11 @@ struct Outlier {
   std::uint64_t number = 0;
 
   [[nodiscard]] Nanos total_excess_ns() const { return excess_ns(what) + earlier_excess_ns; }
+  // It has the same culprit.
+  [[nodiscard]] bool is_like(const Outlier& other) const {
+    return kind == other.kind && what.kind == other.what.kind && what.node == other.what.node &&
+           what.peer == other.what.peer;
+  }
   // Leaves out the runs up to `at_ns`, taking them to be evenly spread. It must end after that.
   [[nodiscard]] Outlier after(Nanos at_ns) const;
 };
@@ -108,7 +113,7 @@ class Evictions {
 
   // Gives `loss`, which includes `eviction` already, the place where that is kept.
   void keep(const Eviction& eviction, Loss& loss);
-  // For a loss of this node. Null once it has made way.
+  // Null if it is another node's, or has made way.
   [[nodiscard]] const Eviction* find(const Loss& loss) const;
 
  private:
@@ -130,12 +135,18 @@ class PathSummary {
   static constexpr std::size_t kMaxBytes = 310;  // Of the outliers. The C API has room for no more.
 
   PathPosition end;
+  // Unless it is zero, node 0 has the outliers up to about there, and knows them by this time
+  // (record/parked_outliers.h). All below is then about the later ones.
+  Nanos parked_ns = 0;
 
+  [[nodiscard]] bool has_outliers() const { return !outliers_.view().empty(); }
   // Oldest first. It decodes them, which few ops need: most only pass the bytes on.
   [[nodiscard]] std::vector<Outlier> outliers() const { return contents().outliers; }
   // Nothing unless something after `at_ns` may have been evicted that is larger than all that is
   // kept there.
-  [[nodiscard]] std::optional<Loss> loss_after(Nanos at_ns) const;
+  [[nodiscard]] std::optional<Loss> loss_after(Nanos at_ns) const {
+    return contents().loss_after(at_ns);
+  }
   // A bound on that excess, or zero.
   [[nodiscard]] Nanos lost_after_ns(Nanos at_ns) const {
     return loss_after(at_ns).value_or(Loss{}).excess_ns;
@@ -145,6 +156,8 @@ class PathSummary {
   // Undoes the last eviction of `loss`. From then on the summary serves only a generation that
   // began at `since_ns`.
   void recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns);
+  // The same for as long as that node has what the generation needs.
+  void recall(const Evictions& evictions, Nanos since_ns);
 
   void encode(ByteWriter& out) const;
   // Shares the outliers of `likely` if they are the same, as they mostly are, and else updates it.
@@ -156,25 +169,37 @@ class PathSummary {
   }
 
  private:
+  friend class ParkedOutliers;
   friend class PathSummaryStream;
 
   struct Contents {
     std::vector<Outlier> outliers;
     std::array<Loss, 2> losses;  // By size, the large ones first.
 
+    [[nodiscard]] Nanos largest_after_ns(Nanos at_ns) const;
+    [[nodiscard]] std::optional<Loss> loss_after(Nanos at_ns) const;
+    // For one that cannot be recalled.
+    void admit(const Loss& loss);
     void shrink(const GenerationStarts& starts, Evictions* evictions);
+    // Shrinks until its encoding fits, and returns that.
+    SharedBytes fit(const GenerationStarts& starts, Evictions* evictions);
     void encode(ByteWriter& out) const;
+    static Contents decode(std::string_view bytes);
   };
 
-  [[nodiscard]] Contents contents() const;
+  [[nodiscard]] Contents contents() const { return Contents::decode(outliers_.view()); }
+  void encode_head(std::uint64_t form, ByteWriter& out) const;
+  std::uint64_t decode_head(ByteReader& in);
+  // It changes with most triggers, so a stream would only pay for remembering it.
+  [[nodiscard]] bool is_brief(std::size_t outlier_bytes) const;
   void take_outliers(std::string_view bytes, PathSummary& likely);
 
   SharedBytes outliers_;  // Encoded. Every entry of a ring may have its own.
 };
 
 // One end of an ordered, lossless stream of summaries. Outliers are most of a message, and the
-// older ones seldom change, so those are left out that the previous summary began with too. Each
-// summary must be decoded.
+// older ones seldom change, so those are left out that the previous long summary began with too.
+// Each summary must be decoded.
 class PathSummaryStream {
  public:
   void encode(const PathSummary& summary, ByteWriter& out);
@@ -184,7 +209,7 @@ class PathSummaryStream {
   PathSummary decode(ByteReader& in, PathSummary& likely);
 
  private:
-  PathSummary previous_;
+  SharedBytes previous_;
   bool whole_ = false;
 };
 

@@ -237,9 +237,9 @@ TEST(PathSummaryStream, RefusesWordsThatItNeverHadAndOutliersThatAreTooLong) {
   const auto decode_after_two_words = [](std::size_t kept_words, std::size_t more_bytes) {
     ByteWriter out;
     out.bytes(std::string(3, 0));
-    out.varint(16 + 1);
+    out.varint(2 * (16 + 1));
     out.bytes(std::string(16 + 3, 0));
-    out.varint(PathSummary::kMaxBytes + 1 + kept_words);
+    out.varint(2 * (PathSummary::kMaxBytes + 1 + kept_words));
     out.text(std::string(more_bytes, 0));
     ByteReader in(out.view());
     PathSummaryStream receiver;

@@ -145,6 +145,40 @@ TEST_P(LongPath, HasItsOwnCauseWhenMoreGenerationsAreOpenThanASummaryHasRoomFor)
   }
 }
 
+// The path leaves the steps for longer than node 0 keeps every parked summary, and each step adds
+// one.
+TEST_P(LongPath, KeepsACauseThatWasParkedLongBeforeASeldomBarrierAsks) {
+  Json workload = calm(R"({"nodes": 9, "steps": 5900, "groups": {"members": [0, 7], "io": [8, 8]},
+    "barriers": {"step": "members", "dumped": "io"}, "ops": [
+    {"name": "work", "on": "members", "us": 100, "jitter_us": 1, "arrive": "step",
+     "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "dump", "on": "io", "us": 400000, "every": 3000, "arrive": "dumped",
+     "after": [{"barrier": "step", "lag": 1}]}]})");
+  workload["simulation"]["ring_ops"] = 512;
+  workload["delays"] = {delay("work", 2, {1'000, 5'899}, 40), delay("work", 3, 2'900, 200'000)};
+  Trial trial(workload);
+  expect_sound(trial);
+  const Record& record = trial.ledger().log("dumped").records.at(1);
+  EXPECT_TRUE(blames(record, CauseKind::op, 3, "work"));
+  EXPECT_TRUE(record.chains.at(0).fold);
+}
+
+TEST_P(LongPath, OfStepsThatEachHaveADelayDoesNotLengthenTheirMessages) {
+  constexpr int kSteps = 600;
+  Json workload = calm(R"({"nodes": 16, "steps": 600, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "jitter_us": 5, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "halo", "us": 100, "arrive": "step",
+     "after": [{"op": "work"}, {"op": "work", "offset": 1}]}]})");
+  for (int step = 0; step < kSteps; ++step)
+    workload["delays"].push_back(delay("work", step % 8, step, 300 + 170 * (step % 5)));
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(blames(trial.records().at(kSteps - 1), CauseKind::op, (kSteps - 1) % 8, "work"));
+  const auto& bytes = trial.wiretap().bytes(12);
+  EXPECT_LE(bytes.at(MessageType::mail) / kSteps, 40);
+  EXPECT_LE(bytes.at(MessageType::trigger) / kSteps, 64);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LongPath, seeds(2));
 
 }  // namespace

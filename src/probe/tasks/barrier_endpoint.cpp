@@ -205,7 +205,10 @@ void BarrierEndpoint::on_complete(Generation generation, const Values& values,
     const Stalls& way_up = attribution->waited_on.stalls;
     const Candidate& last = attribution->standings.listed.front();
     core_.attempt([&] {
-      core_.profiler()->tracer().add_outliers(way_up, last.arrival.op, attribution->summary);
+      Tracer& tracer = core_.profiler()->tracer();
+      tracer.add_outliers(way_up, last.arrival.op, attribution->summary);
+      // Another runtime's events have no room to say so.
+      if (post_.self() == NodeId{0} && !shape_->foreign) tracer.parked().park(attribution->summary);
     });
     trigger.descent = descent_of(generation, *attribution, now);
     if (recorder_ != nullptr) {
