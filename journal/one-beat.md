@@ -1,6 +1,6 @@
 # One beat for all of lastin's threads
 
-Of what is here, the product only serves timers in turns. [cost-of-walks.md](cost-of-walks.md#rounds-not-walks) has later figures from an idle machine. The beat still follows the wall clock, and a beat that the ranks give is not built.
+[bursts.md](bursts.md) has the design that followed. When this was written, of what is here the product only serves timers in turns. [cost-of-walks.md](cost-of-walks.md#rounds-not-walks) has later figures from an idle machine. The beat still follows the wall clock, and a beat that the ranks give is not built.
 
 ## The problem
 

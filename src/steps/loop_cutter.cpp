@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "clock/beat.h"
 #include "steps/early_begin.h"
 #include "steps/loop_index.h"
 #include "steps/step_cutter.h"
@@ -42,9 +43,7 @@ class TailCalls {
       return true;
     };
     if (lacks()) run_.read(barrier_, *next_, end, Detail::without_chains, {take, lose});
-    // One barrier's records are saved no later than this after another's of the same time.
-    constexpr Nanos kLatestTailNs = 2 * kSecond;
-    if (lacks() && run_.saved_until_ns(barrier_) < to_ns + kLatestTailNs) return false;
+    if (lacks() && run_.saved_until_ns(barrier_) < to_ns + kLogsApartNs) return false;
     for (; !calls_.empty() && calls_.front().end_ns <= to_ns; calls_.pop_front()) {
       if (calls_.front().end_ns <= from_ns) continue;
       begin.after = calls_.front().path;

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "clock/beat.h"
+
 namespace lastin {
 namespace {
 
 // A barrier that makes the loop's call again within this time has only paused.
 constexpr Nanos kLongestPauseNs = 60 * kSecond;
-// One barrier's records are saved no later than this after another's of the same time.
-constexpr Nanos kLatestRecordNs = 2 * kSecond;
 
 struct LoopTurn {
   Nanos end_ns = 0;
@@ -136,7 +136,7 @@ LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& c
       continue;
     }
     const bool may_only_pause =
-        !again && run.saved_until_ns(own.barrier) - at_ns < kLongestPauseNs + kLatestRecordNs;
+        !again && run.saved_until_ns(own.barrier) - at_ns < kLongestPauseNs + kLogsApartNs;
     moves.undecided = !is_all_there && (may_only_pause || at_ns > known_ns);
     if (moves.undecided) {
       known_ns = std::min(known_ns, at_ns);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "clock/beat.h"
 #include "steps/step_cutter.h"
 
 namespace lastin {
@@ -98,8 +99,7 @@ MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule, Rest rest)
 // Marks and generations are saved apart, so either may lack the other. Until all logs are closed,
 // the steps end before the first that does.
 void MarkCutter::find_end() {
-  constexpr Nanos kLatestCountNs = 2 * kSecond;
-  const Nanos sure_ns = run_.closed ? INT64_MAX : run_.saved_until_ns() - kLatestCountNs;
+  const Nanos sure_ns = run_.closed ? INT64_MAX : run_.saved_until_ns() - kLogsApartNs;
   const auto saved = [&](const MarkedStep& step) { return is_saved(step); };
   for (std::uint64_t end = pieces_; end > 0;) {
     const std::uint64_t from = end - std::min(end, 2 * kPiecesInBlock);

@@ -2,8 +2,6 @@
 // tests/e2e/test_mpi_cost.py counts the instructions of the solver's run.
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "mpi_sim/job.h"
 
 namespace lastin::mpi_sim {
@@ -65,42 +63,14 @@ struct WatchedWalks final : sim::Observer {
     const Execution execution(scenario);
     EXPECT_TRUE(Job(execution, sink, {.observer = this}).finish());
     EXPECT_EQ(sink.causes.size(), scenario.steps);
-    beats = execution.end().ns / kBeatNs;
-  }
-  void woke(NodeId /*node*/, SimTime time) override { now = time; }
-  void slept() override {
-    if (std::exchange(walked, sink.causes.size()) != sink.causes.size())
-      beats_with_walks.insert((now.ns + kBeatNs / 2) / kBeatNs);
   }
   void received(NodeId, NodeId, std::string_view datagram, SimTime, SimTime) override {
     bytes += datagram.size();
   }
 
   WalkedOnly sink;
-  SimTime now;
-  std::size_t walked = 0;
   std::size_t bytes = 0;
-  std::size_t beats = 0;
-  std::set<Nanos> beats_with_walks;
 };
-
-TEST(WalksBetweenHosts, AreAllMadeInEveryFourthBeat) {
-  Scenario scenario = model_with_halos(24, 10, 1'600);
-  for (std::uint32_t step = 100; step < scenario.steps; step += 23)
-    scenario.delays.push_back({10 * step + 3, step % 24, DelayKind::extra_work, 2 * kMilli});
-  const WatchedWalks run(scenario);
-
-  for (const Delay& delay : scenario.delays)
-    EXPECT_EQ(raw(run.sink.causes.at(delay.call / 10).value().node), delay.rank);
-  EXPECT_LT(run.beats_with_walks.size(), run.beats / 3);
-  for (Nanos before = *run.beats_with_walks.begin(); const Nanos beat : run.beats_with_walks)
-    EXPECT_LE(beat - std::exchange(before, beat), 5);
-}
-
-TEST(WalksBetweenHosts, DoNotWaitWhereRingsFillFast) {
-  const WatchedWalks run(model_with_halos(4, 400, 400));
-  EXPECT_GT(run.beats_with_walks.size(), 3 * run.beats / 4);
-}
 
 TEST(WalksBetweenHosts, AskNobodyAboutAnOpThatOnlyLostItsCore) {
   const auto bytes_with = [](DelayKind kind, CauseKind expected) {

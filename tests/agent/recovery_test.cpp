@@ -532,9 +532,9 @@ TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
       chains += record.chains.at(0).links.size() > 1 ? 1 : 0;
     }
   }
-  // In those four seconds.
+  // In those four seconds, which bursts may cover with one period to spare.
   EXPECT_GT(chains, 4 * 40);
-  EXPECT_LT(chains, 4 * 600);
+  EXPECT_LT(chains, 600 * (4 * kSecond + kBurstPeriodNs) / kSecond);
 }
 
 TEST(Overload, TheOldestUnusualGenerationsAreDroppedFirst) {

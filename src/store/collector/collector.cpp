@@ -393,9 +393,7 @@ void Collector::maintain(const Maintenance::Clock& clock) {
   maintain_after_ = now + kPauseAfterDiskFailure;
 }
 
-LocalTime Collector::due() const {
-  return std::min(peers_.due(), std::max(maintenance_.due(), maintain_after_));
-}
+LocalTime Collector::due() const { return std::min(peers_.due(), maintenance_due()); }
 
 bool Collector::is_complete() const {
   const auto closed = [](const auto& log) { return log.second.extent.closing.has_value(); };

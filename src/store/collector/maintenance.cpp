@@ -69,7 +69,7 @@ bool Maintenance::summarise_some(const Clock& clock, Damage& damage) {
   const bool hurry = !is_live(replica.log.id) || summariser_->lags(replica);
   if (hurry) summariser_->end_soon();
   std::int64_t steps = hurry ? kStepsAtOnceWhenBehind : 1;
-  // One of an MPI job's batches takes as long as the agent's turn, beside which it is read.
+  // One of an MPI job's batches takes as long as the burst in which it is read.
   const bool beside_ranks = !hurry && index_.is_mpi(replica.log.id.run);
   const std::int64_t work = kSummaryWorkAStep / (beside_ranks ? 4 : 1);
   while (!summariser_->step(index_.archive(), replica, work)) {

@@ -333,6 +333,32 @@ LocalTime Writer::due() const {
   return due;
 }
 
+void Writer::bring_heartbeat_forward(LocalTime now) {
+  for (Peer& peer : peers_) peer.heartbeat_due = std::min(peer.heartbeat_due, now);
+}
+
+bool Writer::can_rest_until(LocalTime time) const {
+  std::size_t failing = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.used) continue;
+    failing += peer.failing ? 1 : 0;
+    if (!peer.failing && (!peer.state || peer.heartbeat_due < time)) return false;
+  }
+  if (failing > 1 || placing_) return false;
+  for (const auto& [barrier, log] : logs_) {
+    for (std::size_t replica = 0; replica < kReplicas; ++replica) {
+      const Peer& peer = peers_[raw(log.outbox.log().replicas[replica])];
+      if (peer.failing || (!log.claiming && log.acked[replica] >= log.outbox.due())) continue;
+      const auto sent = peer.sent_to.find(barrier);
+      if (log.claiming || !peer.busy || sent == peer.sent_to.end() ||
+          sent->second < log.outbox.due()) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 std::optional<Generation> Writer::confirmed(BarrierId barrier) const {
   const auto& logs = logs_.contains(barrier) ? logs_ : quiet_logs_;
   const auto found = logs.find(barrier);

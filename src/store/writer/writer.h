@@ -6,15 +6,11 @@
 #include <set>
 #include <utility>
 
-#include "clock/time.h"
+#include "clock/beat.h"
 #include "store/log/protocol.h"
 #include "store/writer/sealed_logs.h"
 
 namespace lastin {
-
-inline constexpr Nanos kHeartbeatPeriod = 400 * kMilli;
-// A writer that has not been heard for this long is reported as silent.
-inline constexpr Nanos kSilence = 3 * kHeartbeatPeriod;
 
 class Writer {
  public:
@@ -53,6 +49,11 @@ class Writer {
   void on_reply(Slot slot, const Reply& reply, LocalTime now);
   void on_failure(Slot slot, LocalTime now);
   [[nodiscard]] LocalTime due() const;
+  // Sends the next heartbeat early, with whatever else is sent now.
+  void bring_heartbeat_forward(LocalTime now);
+  // After the asking: whether nothing is saved or told any later if outcomes are only reported
+  // then, and nothing is asked before.
+  [[nodiscard]] bool can_rest_until(LocalTime time) const;
 
   // The generations before this are final. Nothing once the log is finished.
   [[nodiscard]] std::optional<Generation> confirmed(BarrierId barrier) const;

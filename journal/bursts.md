@@ -1,0 +1,38 @@
+# All of lastin works in one burst
+
+## The problem
+
+On full nodes, whatever takes one rank's core stalls every rank on every host. So the cost is the union, in time, of all that we run anywhere. With a turn every 40 ms of the wall clock,
+the kernel's record of context switches showed that union at 2 to 5% of a halo model's time, and it grew with the hosts. Eight agents woke 1,033 times a second, the shipper 36 times, and the collectors 173.
+
+## Designs
+
+Models built and measured these as throwaway patches. The first column is held time in percent, for 24 ranks as twelve hosts at 400 sums a second, in three runs on an idle machine.
+The others are simulated, for 512 hosts at three round trips, where a wake counts 40 us and work is free.
+
+| Design | Twelve hosts | 20 us | 200 us | 2 ms | Simulated lag |
+| --- | --- | --- | --- | --- | --- |
+| A turn every 40 ms | 3.5 (3.5-4.0) | 5.0 | 9.9 | 13.5 | 0.3 s |
+| Pipelined: a hop of each walk every 80 ms | 2.4 (2.2-2.6) | 0.2 | 0.2 | 0.2 | 5.9 s |
+| A burst every 320 ms | 2.2 (1.6-3.1) | 1.0 | 3.4 | 2.5 | 0.5 s |
+| A burst every 960 ms | 1.6 (1.0-2.1) | 0.8 | 2.3 | 2.1 | 1.1 s |
+| A window of 3 ms every 320 ms, and a hop every 80 | 1.6 (1.5-1.6) | 0.3 | 1.1 | 3.1 | 3.1 s |
+
+Only plain bursts of 320 ms save a record within a second, so they won. No schedule helped while 600 generations a second were walked; that needed a budget for ordinary chains.
+
+| Each by itself, in the prototypes | Held time |
+| --- | --- |
+| Collectors do their chores when a write comes | 3.0 to 2.2 |
+| The shipper follows the turn | 3.1 to 3.0 |
+| The launcher's unused collectors rest | 1.58 to 1.33 at 40 sums, 1.11 to 1.03 at 400, 1.54 to 1.15 at 4,000 |
+| The run's clock for the wall's, with wall clocks 0.5 ms apart | 4.5 to 3.2 |
+| Light steps | 0.91 to 0.92. Without them a stop of the whole job was charged to a rank. |
+| The shipper seals before it talks | None, but the latest record showed after 0.69 s, not 0.98 |
+| A fixed core for each thread; large datagrams; a root's work staged over several bursts | Nothing clear |
+
+## Where the product differs from the prototype
+
+- **Light steps serve the mesh's timers.** The prototype made senders patient for two periods, so a lost datagram cost 0.7 s, and walks that were under way at a cut read `unknown`. Now a burst's last datagrams are acknowledged in the next step.
+- **The shipper keeps to bursts at any pace,** and rests only if the writer says that no entry is saved later for it. It listens while it connects, claims a log or works off a backlog. One failing collector is tried again in bursts, and two at once.
+- **A long wait brings the quick pace only for its first 3 s.** An output server that waits all night would have kept the whole job at it.
+- **Timers wake an agent while walks wait for baselines.** Otherwise each level of the tree held those for a turn. The simulator had hidden this, since it served every timer on time; now it wakes an agent as the process does.
