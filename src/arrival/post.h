@@ -78,6 +78,9 @@ class Post {
     return draft_;
   }
 
+ protected:
+  [[nodiscard]] const ByteWriter& draft() const { return draft_; }
+
  private:
   ByteWriter draft_;
 };

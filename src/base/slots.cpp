@@ -6,9 +6,7 @@
 #include <new>
 #include <span>
 
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/asan_interface.h>
-#endif
+#include "base/poison.h"
 
 namespace lastin {
 namespace {
@@ -36,13 +34,8 @@ std::size_t grains_of(std::size_t bytes) {
   return ((bytes > kMaxSlotBytes / 2 ? kMaxSlotBytes : bytes) + kGrainBytes - 1) / kGrainBytes;
 }
 
-// So that AddressSanitizer still sees the use of a slot that was freed.
-void set_usable([[maybe_unused]] FreeSlot* slot, [[maybe_unused]] std::size_t bytes,
-                [[maybe_unused]] bool usable) {
-#ifdef __SANITIZE_ADDRESS__
-  (usable ? __asan_unpoison_memory_region : __asan_poison_memory_region)(
-      slot + 1, grains_of(bytes) * kGrainBytes - sizeof(FreeSlot));
-#endif
+void set_usable(FreeSlot* slot, std::size_t bytes, bool usable) {
+  lastin::set_usable(slot + 1, grains_of(bytes) * kGrainBytes - sizeof(FreeSlot), usable);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ struct BarrierState::Arrival final : Effect {
 void BarrierState::arrive(Generation generation, std::span<const double> values,
                           const EventPtr& after, std::optional<LocalTime> called) {
   check_arrival(generation, values.size());
-  auto arrival = std::make_shared<Arrival>();
+  auto arrival = make_hot<Arrival>();
   arrival->barrier = this;
   arrival->generation = generation;
   arrival->values.count = values.size();

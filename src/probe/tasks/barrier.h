@@ -1,8 +1,6 @@
 // A barrier of lastin's own runtime: arrivals wait for events, and triggers release them.
 #pragma once
 
-#include <map>
-
 #include "probe/tasks/barrier_endpoint.h"
 #include "probe/tasks/departures.h"
 #include "probe/tasks/scheduler.h"
@@ -41,7 +39,7 @@ class BarrierState final : public BarrierEndpoint {
   void on_trigger(const Trigger& trigger) override;
 
   Scheduler& scheduler_;
-  std::map<Generation, EventPtr> awaited_;
+  HotMap<Generation, EventPtr> awaited_;
 };
 
 }  // namespace lastin

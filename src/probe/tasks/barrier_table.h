@@ -6,6 +6,7 @@
 #include <map>
 #include <stdexcept>
 
+#include "base/hot_heap.h"
 #include "probe/tasks/barrier_endpoint.h"
 
 namespace lastin {
@@ -66,7 +67,7 @@ class BarrierTable {
 
   Core& core_;
   Link& link_;
-  std::map<BarrierId, State> states_;
+  HotMap<BarrierId, State> states_;
   std::map<BarrierId, NodeId> roots_;
 };
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hot_heap.h"
 #include "inband/tracer.h"
 
 namespace lastin {
@@ -39,7 +40,7 @@ struct EventState {
   EventId id{};
   EventId precondition{};  // The event that it waited for.
   Origin origin;           // Of the latest thing awaited. Kept only with profiling on.
-  std::vector<EventPtr> waiters;
+  HotVector<EventPtr> waiters;
   std::optional<NodeId> sender;  // If it is a message.
   std::string payload;
 };
@@ -52,8 +53,8 @@ struct Task : EventState {
   Kind* kind = nullptr;  // Null with profiling off.
   std::function<void()> body;
   int order = 0;
-  std::vector<EventPtr> issued;  // By the body. Each awaits its return.
-  std::string error;             // What the body threw.
+  HotVector<EventPtr> issued;  // By the body. Each awaits its return.
+  std::string error;           // What the body threw.
   // It or an op that led to it was braked. The next spawned op of that one's name waits for this.
   EventPtr brake;
   const char* braked_name = nullptr;

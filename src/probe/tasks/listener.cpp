@@ -32,7 +32,7 @@ Listener::Turn Listener::take(Who who, LocalTime next_timer) {
   const bool polls = now < spin_policy_.poll_until();
   if (!polls) host_.set_asleep(true);
   return {now, polls, std::min(next_timer, spin_policy_.poll_until()),
-          spin_policy_.polls_per_yield()};
+          spin_policy_.polls_per_yield(), !polls && !spin_policy_.own_cores()};
 }
 
 void Listener::wait(Turn& turn) {

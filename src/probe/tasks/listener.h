@@ -22,6 +22,7 @@ class Listener {
     bool polls = false;  // Until `until` at most. Otherwise it sleeps.
     LocalTime until;
     int polls_per_yield = 1;
+    bool cold = false;  // Other nodes will have had its core, and the caches.
     // What came of it.
     bool socket = false;
     bool shared = false;

@@ -69,7 +69,7 @@ void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const Ev
                     raw(to), kMaxOutsideBytes >> 20));
   }
   account.unsent_bytes += payload.size();
-  auto letter = std::make_shared<Letter>();
+  auto letter = make_hot<Letter>();
   letter->mail = this;
   letter->to = to;
   letter->tag = tag;
@@ -160,7 +160,7 @@ EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   if (message.sender_held) --holding;
   const bool due = claimed(from, message.event->payload.size(), message.sender_held);
   if (awaited) {
-    auto credit = std::make_shared<Credit>();
+    auto credit = make_hot<Credit>();
     credit->mail = this;
     credit->address = address;
     credit->sender_held = message.sender_held;

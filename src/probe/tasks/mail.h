@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "probe/tasks/scheduler.h"
 
@@ -75,8 +74,8 @@ class Mail {
   Core& core_;
   Scheduler& scheduler_;
   // For each address, either receivers that wait or messages that do, oldest first.
-  std::multimap<Address, Unmatched> unmatched_;
-  std::unordered_map<NodeId, Account> accounts_;
+  HotMultimap<Address, Unmatched> unmatched_;
+  HotHashMap<NodeId, Account> accounts_;
 };
 
 }  // namespace lastin

@@ -10,6 +10,8 @@
 #include <mutex>
 
 #include "base/helper_thread.h"
+#include "base/hot_heap.h"
+#include "base/prefetch.h"
 #include "base/slots.h"
 #include "probe/tasks/listener.h"
 #include "probe/tasks/node.h"
@@ -28,12 +30,16 @@ constexpr std::size_t kMostDeferred = 2'048;
 constexpr Nanos kDeferredPeriodNs = 2 * kMilli;
 // A burst of spawns looks at the socket this often, which is about how long a message takes.
 constexpr Nanos kCatchUpPeriodNs = 10 * kMicro;
+// Where nodes share cores, an op this long has mostly let others have the caches.
+constexpr Nanos kColdAfterNs = 200 * kMicro;
 // About what the outliers of a ring's entries come to, if some op is unusual in every step.
 constexpr std::size_t kRingSlotBytes = std::size_t{640} << 10;
 
 NodeConfig config_on(const PosixHost& host, std::uint32_t workers) {
   NodeConfig config = host.node_config();
   config.workers = workers;
+  // With cores of their own, nodes keep their caches, and malloc is the quicker.
+  if (workers_per_core(host.nodes_on_host(), workers) > 1) open_hot_heap();
   config.crowded = workers_per_core(host.nodes_on_host(), 1) > SpinPolicy::kMostTakingTurns;
   return config;
 }
@@ -185,6 +191,17 @@ class ThreadedProcess final : public Process {
     held.release();
   }
 
+  // After other nodes have had the core.
+  void lock_with_cold_caches() {
+    constexpr std::size_t kUsualStackBytes = 2'048;
+    prefetch_hot_heap();
+    prefetch(this);
+    prefetch(static_cast<const char*>(__builtin_frame_address(0)) - kUsualStackBytes,
+             kUsualStackBytes);
+    lock();
+    node_.mesh().prefetch_buffers();
+  }
+
   [[nodiscard]] bool has_ops() { return node_.scheduler().unfinished_ops() > 0; }
   [[nodiscard]] bool worker_may_listen() {
     return listener_.vacant() && (!listener_.left_to_program() || has_ops());
@@ -264,7 +281,7 @@ class ThreadedProcess final : public Process {
     const LocalTime began = listener_.spin_policy().own_cores() ? LocalTime{} : host_.now();
     mutex_.unlock();
     const LocalTime ended = Scheduler::run_body(task, host_);
-    lock();
+    began != LocalTime{} && ended - began > kColdAfterNs ? lock_with_cold_caches() : lock();
     listener_.spin_policy().worked(began, ended);
     node_.scheduler().announce_end(task, ended);
     if (listener_.vacant() && has_peers_) {
@@ -292,7 +309,7 @@ class ThreadedProcess final : public Process {
     deferred_done_ = turn.since;
     mutex_.unlock();
     listener_.wait(turn);
-    lock();
+    turn.cold ? lock_with_cold_caches() : lock();
     listener_.give_up(turn);
     const std::uint64_t work_before = node_.mesh().work_received();
     turn.socket ? host_.receive(node_) : host_.receive_shared(node_);

@@ -62,7 +62,7 @@ Scheduler::Scheduler(Core& core, Nanos return_ns)
 }
 
 EventPtr Scheduler::make_event() {
-  auto event = std::make_shared<EventState>();
+  auto event = make_hot<EventState>();
   event->id = EventId{++events_};
   event->awaited = 1;
   return event;
@@ -124,7 +124,7 @@ void Scheduler::await_issuer(const EventPtr& waiter, std::uint64_t subject) {
 
 EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
                           std::function<void()> body, int order) {
-  auto task = std::make_shared<Task>();
+  auto task = make_hot<Task>();
   task->role = EventState::Role::task;
   task->id = EventId{++events_};
   task->precondition = after ? after->id : EventId{};

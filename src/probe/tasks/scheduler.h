@@ -1,7 +1,6 @@
 // One node's events and ops: what waits for what, and which op runs next.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <thread>
 
@@ -109,11 +108,11 @@ class Scheduler {
   Brakes first_stage_;
   Brakes second_stage_;
   EventPtr start_;
-  std::vector<EventPtr> due_;
-  std::vector<std::shared_ptr<Task>> released_;
-  std::deque<std::shared_ptr<Task>> ready_;
-  std::vector<EventPtr> workers_;        // The op that each has.
-  std::vector<std::size_t> free_;        // The longest free first.
+  HotVector<EventPtr> due_;
+  HotVector<std::shared_ptr<Task>> released_;
+  HotDeque<std::shared_ptr<Task>> ready_;
+  HotVector<EventPtr> workers_;          // The op that each has.
+  HotVector<std::size_t> free_;          // The longest free first.
   std::optional<OwnThread> own_thread_;  // With profiling on, once the run has started.
   const Origin untraced_;
 };
