@@ -1,13 +1,14 @@
 #include "net/connected_sockets.h"
 
+#include <linux/net_tstamp.h>
 #include <sys/socket.h>
 
 #include "net/address.h"
 
 namespace lastin {
 
-ConnectedSockets::ConnectedSockets(const Fd& sender, int buffer_bytes)
-    : own_(address_of(sender)), buffer_bytes_(buffer_bytes) {
+ConnectedSockets::ConnectedSockets(const Fd& sender, int buffer_bytes, bool stamps)
+    : own_(address_of(sender)), buffer_bytes_(buffer_bytes), stamps_(stamps) {
   set_socket_option(sender, SO_REUSEADDR, 1);
 }
 
@@ -16,6 +17,7 @@ Fd ConnectedSockets::open(const sockaddr_in& address) const {
   if (!connected) return {};
   set_socket_option(connected, SO_REUSEADDR, 1);
   set_socket_option(connected, SO_SNDBUF, buffer_bytes_);
+  if (stamps_) set_socket_option(connected, SO_TIMESTAMPING, SOF_TIMESTAMPING_SOFTWARE);
   if (bind(connected.get(), reinterpret_cast<const sockaddr*>(&own_), sizeof own_) != 0 ||
       connect(connected.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return {};
@@ -23,15 +25,13 @@ Fd ConnectedSockets::open(const sockaddr_in& address) const {
   return connected;
 }
 
-bool ConnectedSockets::send(NodeId to, const sockaddr_in& address, std::string_view packet) {
-  auto connected = sockets_.find(to);
+int ConnectedSockets::to(NodeId peer, const sockaddr_in& address) {
+  auto connected = sockets_.find(peer);
   if (connected == sockets_.end()) {
-    if (sockets_.size() == kMost) return false;
-    connected = sockets_.emplace(to, open(address)).first;
+    if (sockets_.size() == kMost) return -1;
+    connected = sockets_.emplace(peer, open(address)).first;
   }
-  // It also fails once for each error that the network has reported about an earlier packet.
-  return connected->second &&
-         ::send(connected->second.get(), packet.data(), packet.size(), MSG_DONTWAIT) >= 0;
+  return connected->second.get();
 }
 
 }  // namespace lastin

@@ -5,9 +5,7 @@
 
 #include <netinet/in.h>
 
-#include <string_view>
-#include <unordered_map>
-
+#include "base/hot_heap.h"
 #include "base/ids.h"
 #include "os/fd.h"
 
@@ -18,17 +16,19 @@ class ConnectedSockets {
   // Enough for a node's tree and its neighbours, and few beside the application's own files.
   static constexpr std::size_t kMost = 32;
 
-  ConnectedSockets(const Fd& sender, int buffer_bytes);
+  // With `stamps`, they report the transmit stamps that a send asks for.
+  ConnectedSockets(const Fd& sender, int buffer_bytes, bool stamps);
 
-  // False if the packet has not been sent, and should go by the unconnected sender.
-  bool send(NodeId to, const sockaddr_in& address, std::string_view packet);
+  // Negative if that peer has none, and is for the unconnected sender.
+  int to(NodeId peer, const sockaddr_in& address);
 
  private:
   [[nodiscard]] Fd open(const sockaddr_in& address) const;
 
   sockaddr_in own_;
   int buffer_bytes_;
-  std::unordered_map<NodeId, Fd> sockets_;  // Not open if that failed, as when files ran out.
+  bool stamps_;
+  HotHashMap<NodeId, Fd> sockets_;  // Not open if that failed, as when files ran out.
 };
 
 }  // namespace lastin

@@ -6,15 +6,26 @@
 namespace lastin {
 namespace {
 
-// A bracket whose rate is known widens by a few nanoseconds in this time. A young one knows less.
-constexpr Nanos kQuietNs = 2 * kMilli;
-constexpr Nanos kQuietShareOfAge = 64;
+// How long datagrams go without readings: a share of the bracket's age, since a young one knows
+// little of its rate, up to a limit.
+struct Quiet {
+  Nanos share_of_age;
+  Nanos most_ns;
+};
+// Between hosts, round trips also tell how slow a link is just now.
+constexpr Quiet kFarQuiet{64, 2 * kMilli};
+// Within one, a bracket widens by under a microsecond meanwhile. Off the trees it only times mail,
+// which is never judged below 250 us, and on them no plain reading is as tight as the last stamp.
+constexpr Quiet kNearQuiet{8, 200 * kMilli};
 
 }  // namespace
 
 [[gnu::hot]] void Pairing::on_send(Datagram& datagram, LocalTime now) {
-  if (now < quiet_until_ && !datagram.stamped) return;
-  if (answered_) quiet_until_ = now + std::min(kQuietNs, (now - *answered_) / kQuietShareOfAge);
+  if (now < quiet_until_ && !datagram.stamped && !owes_stamp_) return;
+  owes_stamp_ = false;
+  const Quiet quiet = far_ ? kFarQuiet : kNearQuiet;
+  if (answered_)
+    quiet_until_ = now + std::min(quiet.most_ns, (now - *answered_) / quiet.share_of_age);
   const Reading departure{++transmissions_, now.ns};
   departures_[departure.number % departures_.size()] = departure;
   if (datagram.stamped) stamped_departure_ = departure;
@@ -27,6 +38,7 @@ void Pairing::on_transmit_stamp(std::uint64_t number, LocalTime left) {
   if (number != stamped_departure_.number || left.ns <= stamped_departure_.ns) return;
   stamped_departure_.ns = left.ns;
   late_ = stamped_departure_;
+  owes_stamp_ = true;
 }
 
 [[gnu::hot]] void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
@@ -50,6 +62,7 @@ void Pairing::on_transmit_stamp(std::uint64_t number, LocalTime left) {
   const Reading arrival{datagram.sent->number, received.ns};
   if (datagram.stamped && arrival.number > stamped_arrival_.number) {
     echo_ = stamped_arrival_ = arrival;
+    owes_stamp_ = true;
   } else if (!echo_ || echo_->number != stamped_arrival_.number) {
     echo_ = arrival;
   }

@@ -10,8 +10,10 @@ namespace lastin {
 
 class Pairing {
  public:
-  // Numbers the datagram and adds the readings that the peer still lacks, unless some have only
-  // just been sent.
+  explicit Pairing(bool far) : far_(far) {}
+
+  // Numbers the datagram and adds the readings that the peer still lacks, unless some have lately
+  // been sent and it lacks none of a stamped transmission.
   void on_send(Datagram& datagram, LocalTime now);
   // The kernel's stamp, which is later and so tighter than the reading in on_send.
   void on_transmit_stamp(std::uint64_t number, LocalTime left);
@@ -25,6 +27,9 @@ class Pairing {
   [[nodiscard]] const Bracket& bracket() const { return bracket_; }
 
  private:
+  LocalTime quiet_until_{std::numeric_limits<Nanos>::min()};
+  bool owes_stamp_ = false;  // In `echo_` or `late_`.
+  bool far_;
   Bracket bracket_;
   std::uint64_t transmissions_ = 0;
   std::array<Reading, 8> departures_{};  // By number.
@@ -34,7 +39,6 @@ class Pairing {
   std::optional<Reading> echo_;
   std::optional<Reading> late_;
   std::optional<LocalTime> answered_;  // When the peer first echoed a transmission.
-  LocalTime quiet_until_{std::numeric_limits<Nanos>::min()};
 };
 
 }  // namespace lastin

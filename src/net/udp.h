@@ -8,8 +8,8 @@
 #include <array>
 #include <memory>
 #include <span>
-#include <vector>
 
+#include "base/hot_heap.h"
 #include "clock/machine_clock.h"
 #include "net/connected_sockets.h"
 #include "net/datagram.h"
@@ -43,7 +43,7 @@ class UdpPort {
   [[nodiscard]] bool drained() const { return drained_; }
 
   // A `number` other than zero asks for the kernel's stamp.
-  void send(NodeId to, sockaddr_in address, std::string_view bytes, std::uint64_t number);
+  void send(NodeId to, const sockaddr_in& address, std::string_view bytes, std::uint64_t number);
   // After a batch of sends: the stamps that have come, up to two for each, valid until the next
   // call.
   std::span<const Departed> collect_stamps();
@@ -51,30 +51,41 @@ class UdpPort {
  private:
   static constexpr std::size_t kBatch = 16;
   static constexpr std::size_t kPacketBytes = kNearDatagramBytes + sizeof(Signature);
+  // Most packets are no longer.
+  static constexpr std::size_t kHeadBytes = 352;
 
   struct Awaited {
     NodeId to;
     std::uint64_t number;
     Signature signature;
     ClockReading before;
-    bool scheduled = false;
+    int socket;  // The one that sent it, on which its stamps come back.
+    bool stamped = false;
+    bool by_driver = false;
   };
   struct alignas(cmsghdr) Control {
-    std::array<char, 192> bytes;
+    std::array<char, 128> bytes;
   };
-  struct Inbox {
+  // So that a batch of short packets lies in one page. A long one goes on in its place in
+  // `packets`.
+  struct Slot {
+    std::array<iovec, 2> parts;
+    Control control;
+    std::array<char, kHeadBytes> head;
+  };
+  struct alignas(64) Inbox {
     std::array<mmsghdr, kBatch> headers;
-    std::array<iovec, kBatch> parts;
-    std::array<Control, kBatch> controls;
+    std::array<Slot, kBatch> slots;
     std::array<std::array<char, kPacketBytes>, kBatch> packets;
   };
 
   std::size_t read_batch(int descriptor, int flags);
+  void take_stamps(int socket);
   [[nodiscard]] std::string_view packet(std::size_t index) const;
   [[nodiscard]] std::optional<WallTime> stamp_of(std::size_t index) const;
 
   Fd socket_;
-  // Stamps come back on the socket that sent. A second one keeps them from waking any thread.
+  // Stamps come back on the socket that sent. Nobody waits on these, so they wake no thread.
   Fd sender_;
   ConnectedSockets connected_;
   Signer signer_;
@@ -82,15 +93,15 @@ class UdpPort {
   bool stamps_;
 
   std::unique_ptr<Inbox> inbox_;
-  std::vector<Received> received_;
+  std::size_t filled_ = 0;  // Of its headers, by the latest batch.
+  HotVector<Received> received_;
   bool drained_ = true;
   ClockReading emptied_;  // When the socket was last seen empty.
 
-  ByteWriter outgoing_;
+  HotString outgoing_;
   bool has_sent_ = false;  // Since stamps were last collected.
-  Control stamp_request_{};
-  std::vector<Awaited> awaited_;
-  std::vector<Departed> departed_;
+  HotVector<Awaited> awaited_;
+  HotVector<Departed> departed_;
 };
 
 }  // namespace lastin

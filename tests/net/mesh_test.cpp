@@ -189,6 +189,30 @@ RC_GTEST_PROP(Mesh, SendsOnlyTheMessagesOfSlowStepsOnACrowdedHost, ()) {
   RC_ASSERT(network.ends[0].said.size() + network.ends[1].said.size() == 20U);
 }
 
+RC_GTEST_PROP(Mesh, SendsFewReadingsWithinAHostAndKeepsATreesBracketTight, ()) {
+  const bool of_tree = one_in(2);
+  Network network(2, false, {});
+  if (of_tree) network.watch_the_tree();
+  Network::End& child = network.ends[1];
+  const auto step = [&] {
+    for (const std::uint32_t from : {1, 0}) {
+      network.ends[from].mesh.send(NodeId{1 - from}, message_of(MessageType::mail, ""));
+      network.run_for(13 * kMilli);
+    }
+  };
+  while (network.now_ns < 4 * kSecond) step();
+  child.said.clear();
+  for (int steps = 0; steps < 80; ++steps) {
+    step();
+    const Stamp now = network.ends[0].bracket->to_local(PeerTime{child.now().ns});
+    RC_ASSERT(now.bounds.error_ns() < (of_tree ? 2 : 30) * kMicro);
+  }
+  const auto has_reading = [](const std::string& bytes) {
+    return Datagram::decode(bytes).sent.has_value();
+  };
+  RC_ASSERT(std::ranges::count_if(child.said, has_reading) <= (of_tree ? 60 : 11));
+}
+
 RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
   Network network(2, one_in(2), draw_weather(), 1, one_in(2));
   if (one_in(2)) network.ends[1].mesh.watch(NodeId{0});
