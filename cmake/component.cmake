@@ -5,4 +5,8 @@ function(lastin_component name)
   target_include_directories(lastin_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                    ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(lastin_${name} PUBLIC ${ARGN})
+  # Those that have some of hot_code.txt.
+  if(name MATCHES "^(base|clock|record|arrival|blame|inband|net|job|tasks|replay)$")
+    target_compile_options(lastin_${name} PRIVATE -ffunction-sections)
+  endif()
 endfunction()

@@ -14,6 +14,7 @@ target_link_libraries(lastin_cli PRIVATE
   ${CMAKE_DL_LIBS}
   CLI11::CLI11
   lastin_doctor
+  lastin_hot_code
   lastin_launch
   lastin_net
   lastin_query

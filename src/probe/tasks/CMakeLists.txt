@@ -4,7 +4,9 @@ lastin_component(tasks lastin_job)
 add_library(lastin SHARED api.cpp)
 set_source_files_properties(api.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON) # It is in both.
 target_include_directories(lastin PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(lastin PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,lastin_capi> lastin_tasks)
+target_link_libraries(lastin PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,lastin_capi> lastin_tasks
+                                     lastin_hot_code)
+target_compile_options(lastin PRIVATE -ffunction-sections)
 add_library(lastin::lastin ALIAS lastin)
 set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
 target_compile_features(lastin PUBLIC cxx_std_20)
