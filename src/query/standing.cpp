@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "query/cause_shares.h"
 #include "query/further_runs.h"
 #include "query/op_judge.h"
 #include "query/rivals.h"
@@ -218,9 +219,6 @@ void note_surplus(OpTable& table, std::size_t nodes) {
   }
 }
 
-// One node's slices that a window of the path covers, and its causes' share of each by time.
-using CauseShares = std::vector<std::pair<RunSums*, float>>;
-
 // By slice and then by node: the window of its totals that fills most of the slice, if that is
 // spread over several, as a stopped agent's one window is. Its causes must be taken off in the same
 // way.
@@ -235,22 +233,6 @@ void note_if_long(LongWindows& known, const Slices& slices, std::size_t nodes,
       if (raw(row.node) < nodes) known[slice * nodes + raw(row.node)] = period;
     }
   });
-}
-
-// The causes really lie where the node took longer than its peers. Left in other slices, they would
-// make it seem too quick there, and slow where they happened.
-void move_misplaced(const CauseShares& shares) {
-  const auto room_ns = [](const RunSums* sums) { return sums->surplus_ns - sums->caused_ns; };
-  for (const auto& [from, share_ns] : shares) {
-    float misplaced_ns = std::min(share_ns, -room_ns(from));
-    for (const auto& [to, unused] : shares) {
-      const float moved_ns = std::max(std::min(misplaced_ns, room_ns(to)), 0.0F);
-      // Rounding can leave a sum short of the shares that it was made of.
-      from->caused_ns = std::max(from->caused_ns - moved_ns, 0.0F);
-      to->caused_ns += moved_ns;
-      misplaced_ns -= moved_ns;
-    }
-  }
 }
 
 // Replaces the path in the tables, and returns the generations of each slice. The nodes' totals

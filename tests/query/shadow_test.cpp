@@ -37,5 +37,16 @@ TEST(Shadows, AreNotCastByDelaysForWhichTheRivalHadTime) {
   EXPECT_THAT(shadows_ns(slice), testing::ElementsAre(0));
 }
 
+// The rival waits out node 0's first op, and has 200 more to do elsewhere.
+TEST(Shadows, AreNotShortenedByAChargeThatWasRoundedBelowZero) {
+  const OpLoad waited_out{.runs = 100, .path_runs = 100, .charged_ns = -1, .with_wait_ns = 10};
+  const OpLoad rivals{.runs = 100, .offset_ns = 1, .with_wait_ns = 10};
+  const SliceLoads slice{.ops = {{4, 100}, {4, 100}},
+                         .generations = 100,
+                         .charged = {{0, {waited_out, {100, 100, 500}}}},
+                         .rivals = {{1, {rivals, {100}}, 200}}};
+  EXPECT_THAT(shadows_ns(slice), testing::ElementsAre(200));
+}
+
 }  // namespace
 }  // namespace lastin::query
