@@ -48,3 +48,5 @@ whom it gave up on. At first that memory lasted one second, and `runs` over 161 
 poll now renews it, which is safe because polls go on asking, and any reply clears it. Time in which the reader itself was not
 running does not count. The price is that with one collector dead and another taking over 1.5 s to answer, a reader gets status 3
 where it used to get a slow answer.
+
+That wait is now 1.2 s. With 1.5, commands took 1.50 to 1.64 s of the two that are promised, so one stall of 0.4 s broke the promise.

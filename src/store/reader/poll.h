@@ -11,8 +11,9 @@ namespace lastin {
 
 // Time for a collector to come back, or for two that have just started to meet.
 inline constexpr Nanos kShortWait = 400 * kMilli;
-// For one that is slow to give its first answer, or says that it is catching up.
-inline constexpr Nanos kLongWait = 1500 * kMilli;
+// For one that is slow to give its first answer, or says that it is catching up. A command that
+// waits this long in vain must still end within two seconds, on a machine that stalls too.
+inline constexpr Nanos kLongWait = 1200 * kMilli;
 // A large run takes a collector a while to erase, and an inspection waits for the disk too.
 inline constexpr Nanos kSlowDiskLimit = 20 * kSecond;
 
