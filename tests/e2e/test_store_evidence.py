@@ -4,6 +4,7 @@ import copy
 import os
 import shutil
 import signal
+import sqlite3
 import time
 
 import psutil
@@ -351,6 +352,10 @@ def test_a_name_means_no_older_run_while_the_newest_has_a_bad_sector(lastin):
 
 def test_a_saved_step_is_not_pending_for_a_reader_who_cannot_write(lastin):
     lastin.run("replay", lastin.workload(lockstep(2, 5)))  # So that store.db opens without its log.
+    # A checkpoint just before the kill would leave the log nothing to lose. A reader holds it off.
+    database = lastin.folder / "lastin-data" / "collector-0" / "store.db"
+    snapshot = sqlite3.connect(f"file:{database}?mode=ro", uri=True)
+    snapshot.executescript("BEGIN; SELECT count(*) FROM sqlite_master")
     launcher = lastin.start("replay", lastin.workload(lockstep(2, FOREVER)))
     wait_for_saved(lastin, 20)
     job = family(launcher)
@@ -359,12 +364,12 @@ def test_a_saved_step_is_not_pending_for_a_reader_who_cannot_write(lastin):
     wait_for_saved(lastin, saved(lastin) + 200)
     kill_all([psutil.Process(launcher.pid), *job])
     wait_until(lambda: all(map(is_gone, job)))
+    snapshot.close()
     reader = OtherMachine(lastin)
     reader.shell("mount --bind lastin-data lastin-data; mount -o remount,bind,ro lastin-data")
     steps = reader.json("list", "step", status=None)
     last = max(step["generation"] for step in steps if step["state"] == "saved")
-    log = lastin.folder / "lastin-data" / "collector-0" / "store.db-wal"
-    flip_bits(log, 1, seed=1, start=100, end=101)
+    flip_bits(database.with_name("store.db-wal"), 1, seed=1, start=100, end=101)
     assert "verify --repair" in reader.run("why", "step", last, status=3).stderr
     _, killed = reader.json("runs", status=3)
     [barrier] = reader.json("barriers", status=3)
