@@ -30,12 +30,10 @@ check() {
 }
 
 tidy() {
-  local log=build-lint/clang-tidy.log units=(-p build-lint)
+  local build=build-lint units=()
   # A header is read with the source of its name.
-  $everything || units=(-p build "${c_family[@]/%.h/.cpp}")
-  run-clang-tidy -quiet -j "${JOBS:-$(nproc)}" "${units[@]}" >"$log" 2>&1 && return
-  sed 's/\x1b\[[0-9;]*m//g' "$log" | grep -E 'error: |warning: ' | sort -u
-  return 1
+  $everything || build=build units=("${c_family[@]/%.h/.cpp}")
+  /usr/bin/python3 -B scripts/tidy.py $build "${JOBS:-$(nproc)}" "${units[@]}"
 }
 
 # Tests need no annotations. Programs share file names, so mypy takes one folder at a time.
