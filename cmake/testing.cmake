@@ -1,5 +1,6 @@
 # How tests enter ctest's queue. scripts/run-tests.sh puts several builds' tests into one queue, so
 # each test belongs to a suite, which is its label and, but for `release`, the start of its name.
+# A test that is no part of the gate keeps that name, but has the label `second` instead.
 #
 # The queue has three phases: the untimed tests, those that need the machine ALONE, and the TIMED.
 
@@ -15,22 +16,23 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS tests/times.txt)
 file(READ tests/times.txt lastin_test_times)
 
 # ctest runs a fixture's clean-up after all tests that require it, passed or not, of any build.
-# Whatever .ci/run has started beside the queue holds a lock on this file.
 foreach(phase untimed alone)
-  add_test(NAME ${lastin_suite}.after_${phase} COMMAND flock ${CMAKE_CURRENT_LIST_FILE} true)
+  add_test(NAME ${lastin_suite}.after_${phase} COMMAND true)
   set_tests_properties(${lastin_suite}.after_${phase} PROPERTIES FIXTURES_CLEANUP ${phase})
 endforeach()
 
 # lastin_queue(NAME COMMAND WORD... KIND unit|e2e CORES N [FIXED] [TIMED|ALONE|SIMULATED]
-#              [SUITE NAME] [ENVIRONMENT NAME=VALUE...])
+#              [SECOND] [SUITE NAME] [ENVIRONMENT NAME=VALUE...])
 #
-# Within a phase, the longest test in tests/times.txt starts first. A test books half as many cores
+# Among its kind, the longest test in tests/times.txt starts first. A test books half as many cores
 # again as it used there, for its bursts, up to N. It books N if it is FIXED, TIMED or new.
+# One with no entry takes that of the release build.
 # One that is SIMULATED judges no real time, so it may be slowed, and has that label too. Any other
-# that books by its use has the label `light`.
+# untimed test is `fixed`, or `light` if it books by its use. .ci/run bounds how many cores the light
+# ones have between them, as the resource `light`.
 # A SUITE other than the build's own needs downloads, so ctest runs it only with `-C variants`.
 function(lastin_queue name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE;SIMULATED" "KIND;CORES;SUITE"
+  cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE;SIMULATED;SECOND" "KIND;CORES;SUITE"
                         "COMMAND;ENVIRONMENT")
   set(suite ${lastin_suite})
   set(only_with "")
@@ -41,11 +43,19 @@ function(lastin_queue name)
     set(suite ${arg_SUITE})
     set(only_with CONFIGURATIONS variants)
   endif()
+  set(name_in_release ${name})
   string(REGEX REPLACE "^release\\." "" name ${suite}.${name})
+  if(arg_SECOND)
+    set(suite second)
+  endif()
 
   set(cores ${arg_CORES})
   set(wall_s 60)
-  if(lastin_test_times MATCHES "\n${name} +([0-9]+) +([0-9]+)")
+  set(entry ${name})
+  if(NOT lastin_test_times MATCHES "\n${name} ")
+    set(entry ${name_in_release})
+  endif()
+  if(lastin_test_times MATCHES "\n${entry} +([0-9]+) +([0-9]+)")
     set(wall_s ${CMAKE_MATCH_1})
     math(EXPR used "(3 * ${CMAKE_MATCH_2} / 2 + ${wall_s} - 1) / ${wall_s}")
     if(used LESS cores AND NOT arg_FIXED AND NOT arg_TIMED)
@@ -74,10 +84,14 @@ function(lastin_queue name)
     set_property(TEST ${name} APPEND PROPERTY LABELS simulated)
   elseif(NOT (arg_FIXED OR arg_TIMED OR arg_ALONE))
     set_property(TEST ${name} APPEND PROPERTY LABELS light)
+    # They come first, or what is left of them would end the queue on their few cores.
+    math(EXPR cost "1000 + ${wall_s}")
+    set_tests_properties(${name} PROPERTIES COST ${cost} RESOURCE_GROUPS light:${cores})
+  elseif(NOT (arg_TIMED OR arg_ALONE))
+    set_property(TEST ${name} APPEND PROPERTY LABELS fixed)
   endif()
   # ctest fills free cores with whatever fits, so a wider test than the rest would wait for the
-  # queue's end. Such tests go first, and each hands its cores to the next. The lightest leads,
-  # since lint may still be running.
+  # queue's end. Such tests go first, and each hands its cores to the next.
   if(cores GREATER 4 AND NOT arg_TIMED)
     math(EXPR cost "10000 - ${wall_s}")
     set_tests_properties(${name} PROPERTIES COST ${cost} RESOURCE_LOCK wide)
@@ -89,8 +103,11 @@ function(lastin_queue name)
   endif()
 endfunction()
 
-# lastin_test(NAME LIBRARY... [SHARDS N] [SIMULATED] [RUNS PROGRAM...]): the GoogleTest program
-# NAME_test, from this folder's sources. A slow one is split into N shards, which run side by side.
+# lastin_test(NAME LIBRARY... [SHARDS N] [SIMULATED] [RUNS PROGRAM...])
+#
+# The GoogleTest program NAME_test, from this folder's sources. A slow one is split into N shards,
+# which run side by side. ThreadSanitizer can add nothing to a SIMULATED test with one thread, so
+# that build has only those in the gate whose names have "Thread".
 function(lastin_test name)
   cmake_parse_arguments(arg SIMULATED SHARDS RUNS ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -104,6 +121,10 @@ function(lastin_test name)
   set(test COMMAND $<TARGET_FILE:${name}_test> --gtest_brief=1 KIND unit CORES 1)
   if(arg_SIMULATED)
     list(APPEND test SIMULATED)
+  endif()
+  if(arg_SIMULATED AND lastin_suite STREQUAL tsan)
+    lastin_queue(${name}_threads ${test} ENVIRONMENT GTEST_FILTER=*Thread*)
+    list(APPEND test SECOND ENVIRONMENT GTEST_FILTER=-*Thread*)
   endif()
   if(NOT arg_SHARDS)
     lastin_queue(${name} ${test})

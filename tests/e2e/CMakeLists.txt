@@ -2,12 +2,14 @@
 
 # These judge time, on eight cores of their own.
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
-          mpi_slow_link mpi_waits own_threads known_links known_ops known_paths known_steps)
+          mpi_slow_link mpi_waits own_threads replay_timing known_links known_ops known_paths
+          known_steps)
 # Or, but for their fault tests, on two more than their jobs keep busy.
 set(cores_of_mpi_accounts 6)
 set(cores_of_mpi_grown_calls 4)
 set(cores_of_mpi_states 6)
 set(cores_of_own_threads 4)
+set(cores_of_replay_timing 4)
 foreach(topic links ops steps)
   set(cores_of_known_${topic} 5)
 endforeach()
@@ -23,6 +25,15 @@ set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless 
                        mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
 set(without_witness examples mpi_own_code mpi_steps)
+# Under a sanitizer these are in the second suite, but for their marked fault tests. They test the
+# viewer, readers or the tests' own Python,
+set(second_if_sanitized
+    accounts bench_checkers cause_checks cli_reference components experiments mpi_components
+    mpi_one_account mpi_step_at mpi_steps no_skips one_account python_frames rates
+    spells_and_ranges time_of_day viewer viewer_experiments viewer_figures viewer_loops viewer_model
+    viewer_time viewer_use
+    # or judge rates, and other timed files take the agent through the same code.
+    mpi_accounts mpi_causes mpi_grown_calls mpi_states own_threads)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)
@@ -53,6 +64,9 @@ function(add_pytest name file)
     lastin_queue(${name}_0 ${test} -m fault FIXED)
     list(APPEND test -m "not fault")
   endif()
+  if(name MATCHES "^known_" OR (LASTIN_SANITIZER AND topic IN_LIST second_if_sanitized))
+    list(PREPEND test SECOND)
+  endif()
   if(cores_of_${topic})
     set(fewer CORES ${cores_of_${topic}})
   endif()
@@ -68,7 +82,7 @@ endfunction()
 file(GLOB files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS test_*.py known/test_*.py)
 list(REMOVE_ITEM files known/test_ulfm.py)
 if(LASTIN_SANITIZER) # left_out.py says why.
-  list(FILTER files EXCLUDE REGEX "^known/|^test_(install|mpi_cost).py$")
+  list(FILTER files EXCLUDE REGEX "^known/|^test_(install|mpi_cost|replay_timing).py$")
 endif()
 foreach(file IN LISTS files)
   string(REGEX REPLACE "^(e2e/)?([a-z0-9]+)/test_(.*)\\.py$" "\\2_\\3" name e2e/${file})

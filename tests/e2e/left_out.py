@@ -30,6 +30,7 @@ LEFT_OUT = {
         "test_serve.py::test_rankings_of_a_large_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_many_barriers_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_the_owner_is_known_*": "the check of types needs free descriptors",
+        "test_replay_timing.py::*": "it judges a microsecond of an ordinary build",
         "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
         "test_mpi_harmless.py::test_a_large_stack_limit_leaves_*":
             "sanitizers reserve terabytes of address space",
