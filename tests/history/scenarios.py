@@ -3,6 +3,7 @@ records one of them into FOLDER, for check.py to judge."""
 
 import argparse
 import os
+import subprocess
 import sys
 import tempfile
 import threading
@@ -523,8 +524,12 @@ def main():
     log.add("setup", collectors=machines.get("collectors", 3), slowness=SLOWNESS)
     log.watch_for_stalls()
     stage = Stage(log, options.scratch, options.long, **machines)
-    schedule(stage)
-    stage.finish()
+    try:
+        schedule(stage)
+        stage.finish()
+    finally:  # The disks end with the namespaces, and the history is judged only after that.
+        subprocess.run(["tar", "-C", options.scratch, "-cf", log.folder / "stores.tar", "."],
+                       stderr=subprocess.DEVNULL)
 
 
 if __name__ == "__main__":
