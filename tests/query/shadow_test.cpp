@@ -39,7 +39,7 @@ TEST(Shadows, AreNotCastByDelaysForWhichTheRivalHadTime) {
 
 // The rival waits out node 0's first op, and has 200 more to do elsewhere.
 TEST(Shadows, AreNotShortenedByAChargeThatWasRoundedBelowZero) {
-  const OpLoad waited_out{.runs = 100, .path_runs = 100, .charged_ns = -1, .with_wait_ns = 10};
+  const OpLoad waited_out{.runs = 100, .charged_ns = -1, .with_wait_ns = 10};
   const OpLoad rivals{.runs = 100, .offset_ns = 1, .with_wait_ns = 10};
   const SliceLoads slice{.ops = {{4, 100}, {4, 100}},
                          .generations = 100,
