@@ -13,7 +13,25 @@ namespace {
 constexpr long kPidfdOpen = 434;
 constexpr long kPidfdGetfd = 438;
 
-constexpr itimerspec kPause{{}, {0, 1'000'000}};
+// In a noisy job some alarm is always ringing. Then the pauses grow, so that this thread wakes
+// seldom, and a stop that is shorter than they are may get its stack only from just after it.
+constexpr Nanos kShortestPauseNs = kMilli;
+constexpr Nanos kLongestPauseNs = 160 * kMilli;
+constexpr Nanos kPausesSavedUpNs = 30 * kSecond;
+
+class Pauses {
+ public:
+  itimerspec next(Nanos now_ns) {
+    const bool overdrawn = paid_until_ns_ > now_ns + kPausesSavedUpNs;
+    if (!overdrawn) paid_until_ns_ = std::max(paid_until_ns_, now_ns) + 2 * kLongestPauseNs;
+    return {{}, {0, overdrawn ? kLongestPauseNs : kShortestPauseNs}};
+  }
+  // They have been of use.
+  void refund() { paid_until_ns_ = 0; }
+
+ private:
+  Nanos paid_until_ns_ = 0;
+};
 
 }  // namespace
 
@@ -53,29 +71,36 @@ void StopSampler::find_alarms() {
 
 void StopSampler::serve(const std::stop_token& token) {
   const std::stop_callback on_end(token, [&] { eventfd_write(end_.get(), 1); });
+  Pauses pauses;
   while (!token.stop_requested()) {
     epoll_event event{};
     if (epoll_wait(events_.get(), &event, 1, -1) <= 0) continue;
-    if (event.data.fd == rung_.get()) timerfd_settime(pause_.get(), 0, &kPause, nullptr);
+    if (event.data.fd == rung_.get()) {
+      const itimerspec pause = pauses.next(raw_now().ns);
+      timerfd_settime(pause_.get(), 0, &pause, nullptr);
+    }
     if (event.data.fd != pause_.get()) continue;
     for (std::size_t left = processes_.size(); left > 0; --left) {
       if (epoll_wait(rung_.get(), &event, 1, 0) <= 0) break;
-      sample(*static_cast<const Process*>(event.data.ptr));
+      if (sample(*static_cast<const Process*>(event.data.ptr))) pauses.refund();
     }
     listen(EPOLL_CTL_MOD);
   }
 }
 
-void StopSampler::sample(const Process& process) const {
+bool StopSampler::sample(const Process& process) const {
+  bool any = false;
   for (std::uint16_t lane = 0; lane < timeline::Watched::kThreads; ++lane) {
     const pid_t thread = process.watched->threads[lane];
     const timeline::ThreadPeek peek(process.id, thread);
     if (thread == 0 || std::tolower(peek.status().state) != 't') continue;
+    any = true;
     if (const auto halt = peek.halt()) {
       peek.sample(*halt, {raw(ticks_.now()), 0, lane, false, timeline::Sample::Kind::stopped},
                   process.watched->samples);
     }
   }
+  return any;
 }
 
 }  // namespace lastin::agent

@@ -32,7 +32,8 @@ class StopSampler {
 
   void listen(int operation);
   void serve(const std::stop_token& token);
-  void sample(const Process& process) const;
+  // Returns whether it is stopped.
+  [[nodiscard]] bool sample(const Process& process) const;
 
   const TickClock& ticks_;
   Fd events_;  // The three below.

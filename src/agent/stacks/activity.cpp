@@ -261,10 +261,8 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   if (cause.excess_ns() < kLeastDescribedNs)
     return void(blame_other_thread(cause, rank, lane, work, ends_in_this_team));
 
-  if (cause.scope == CauseScope::node &&
-      cause.excess_ns() >= std::max(kWantedExcessNs, (work.to - work.from) / 2)) {
+  if (cause.scope == CauseScope::node && cause.excess_ns() >= kWantedExcessNs)
     ++rank.reader().segment().watched.wanted;
-  }
   // A thread that shares its core takes several times as long over its usual work.
   const std::optional<Baseline>& baseline = rank.baseline(work.op);
   const Nanos usual_ns =

@@ -2,8 +2,9 @@
 // that it rings only for one that is overdue. It is a LaneWriter's `Watch`.
 //
 // Among short stretches the alarm is pushed back every 2 ms. A stretch is known by the op before
-// it, and one that has been long of late gets an alarm of its own. One that is long now
-// and then, as after a solver's last iteration, is given that long while samples are over budget.
+// it, and one that has been long of late gets an alarm of its own, beyond its usual spread. One
+// that is long now and then, as after a solver's last iteration, is given that long while samples
+// are over budget. A call that has waited long of late gets no alarm for half a second.
 #pragma once
 
 #include "base/likely.h"
@@ -63,7 +64,7 @@ class Deadline {
   static std::size_t stretch_of(std::size_t op, bool call) { return 2 * op + (call ? 1 : 0); }
   void turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks);
   void learn(std::uint64_t ticks, std::uint64_t ended_ticks);
-  void end_sampling();
+  void learn_of_call(std::uint64_t ticks, bool was_long);
   void push_back(std::uint64_t ticks);
   void expect(std::uint64_t ticks, std::uint64_t due_in_ticks, std::uint64_t ring_in_ticks);
 

@@ -1,5 +1,6 @@
 #include "probe/watch/sampler.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 
 #include <cerrno>
@@ -27,6 +28,7 @@ constexpr std::uint64_t kMostAddedToPeriodNs = 8'000'000;
 // The agent is left no more of one run, so that the ring holds several.
 constexpr std::uint64_t kMostOnTimeInARun = 16;
 constexpr std::uint32_t kOnTimeRoom = 4;
+constexpr std::uint32_t kSamplesOfOnePeriod = 6;
 // An overdue thread is sampled once it has run for so long. Where samples in the kernel are left
 // out, it is interrupted so often until one counts, and less often once it has stayed there.
 constexpr std::uint64_t kOverduePeriodNs = 150'000;
@@ -46,12 +48,17 @@ struct Source {
   bool on_time = false;
   // An overdue thread's CPU time when a sample was asked for, until that has come.
   std::optional<std::uint64_t> asked_at_ns;
+  std::atomic<bool> wakes_watchdog = false;
+  std::atomic<bool> in_use =
+      false;                    // By a thread that reads its samples, or has closed it for good.
+  std::uint32_t collected = 0;  // Since its period was set.
 };
 
 struct LongStretches {
   std::atomic<std::uint64_t> began_ticks = kNoStretch;  // Until it ends or is overdue.
   std::atomic<std::uint64_t> spacing_ticks = 0;
   std::uint64_t kept_ticks = 0;  // Of the latest sample.
+  bool outlasts_buffer = false;  // Some stretch of the lane's has been long enough to.
 };
 
 struct Sampler {
@@ -68,19 +75,27 @@ constinit Sampler sampler;
 constinit std::array<LongStretches, Watched::kThreads> long_stretches{};
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
+void set_waking(Source& source, bool wakes) {
+  if (!source.event.is_open() || source.wakes_watchdog == wakes) return;
+  source.wakes_watchdog = wakes;
+  epoll_event wanted{EPOLLIN | EPOLLET,
+                     {.u64 = static_cast<std::uint64_t>(&source - sampler.sources.data()) + 1}};
+  epoll_ctl(sampler.events, wakes ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, source.event.descriptor(),
+            &wanted);
+}
+
 bool open_source(Source& source, const Target& target, bool on_time, bool last_resort = false) {
   source.target = target;
   source.on_time = on_time;
   source.asked_at_ns.reset();
+  source.wakes_watchdog = false;
   if (sampler.access == PerfAccess::none ||
       !source.event.open({target.thread, sampler.access == PerfAccess::all,
                           on_time ? kOnTimePeriodNs : kOverduePeriodNs, on_time ? kOnTimeRoom : 1,
                           last_resort})) {
     return false;
   }
-  epoll_event wanted{EPOLLIN | EPOLLET,
-                     {.u64 = static_cast<std::uint64_t>(&source - sampler.sources.data()) + 1}};
-  epoll_ctl(sampler.events, EPOLL_CTL_ADD, source.event.descriptor(), &wanted);
+  set_waking(source, true);
   return true;
 }
 
@@ -93,7 +108,16 @@ void take_sample(Source& source, std::uint64_t ticks, SampleRing& ring) {
   });
 }
 
+// A new period counts from now, so samples would gather at one place if it were set after each.
+void vary_period(Source& source) {
+  if (source.collected < kSamplesOfOnePeriod) return;
+  source.collected = 0;
+  const std::uint64_t random = timeline::mixed(sampler.setup->ticks(), 0);
+  source.event.set_period(kOnTimePeriodNs + random % kMostAddedToPeriodNs);
+}
+
 void collect(Source& source) {
+  if (source.in_use.exchange(true)) return;
   Watched& shared = *sampler.setup->shared;
   LongStretches& lane = long_stretches[source.target.lane];
   while (const auto age_ns = source.event.oldest_age_ns()) {
@@ -110,7 +134,10 @@ void collect(Source& source) {
     } else {
       source.event.skip();
     }
+    ++source.collected;
   }
+  if (source.on_time) vary_period(source);
+  source.in_use = false;
 }
 
 // The stretch is overdue, so its samples must outlast those of healthy ones.
@@ -204,23 +231,40 @@ void prepare_sampler(const Setup& setup, int events) {
     prepare_signal(setup);
 }
 
-void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks) {
+void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks,
+                        std::uint64_t due_in_ticks) {
   long_stretches[lane].began_ticks = ticks;
   long_stretches[lane].spacing_ticks = usual_ticks / kMostOnTimeInARun;
   Source& source = sampler.sources[lane];
+  const int saved = errno;
   // Not by the watchdog, which could take a descriptor that this thread is about to fill.
   if (const Target own{sampler.setup->shared->threads[lane], lane};
       !source.event.is_open() && !is_interpreted(own)) {
-    const int saved = errno;
     open_source(source, own, true);
-    errno = saved;
   }
+  constexpr std::uint64_t kFillsInMs = kOnTimeRoom * kOnTimePeriodNs / 1'000'000;
+  // Once it is, it stays so: stretches of both lengths may take turns.
+  long_stretches[lane].outlasts_buffer |= due_in_ticks >= kFillsInMs * sampler.setup->ticks_per_ms;
+  set_waking(source, long_stretches[lane].outlasts_buffer);
   source.event.start();
+  errno = saved;
 }
 
 void end_long_stretch(std::uint16_t lane) {
   long_stretches[lane].began_ticks = kNoStretch;
+  Source& source = sampler.sources[lane];
+  const int saved = errno;
+  source.event.stop();
+  if (!source.wakes_watchdog) collect(source);
+  errno = saved;
+}
+
+// It closes the event once the thread has gone.
+void leave_samples_to_watchdog(std::uint16_t lane) {
+  if (getpid() != sampler.process) return;  // The child of a fork shares the event and the epoll.
+  long_stretches[lane].began_ticks = kNoStretch;
   sampler.sources[lane].event.stop();
+  set_waking(sampler.sources[lane], true);
 }
 
 Blocked sample_if_blocked(std::uint16_t lane) {
@@ -265,14 +309,15 @@ void collect_samples(std::uint64_t number, bool ended) {
   if (number > sampler.sources.size()) return;
   Source& source = sampler.sources[number - 1];
   collect(source);
-  if (ended) return source.event.close();
-  const std::uint64_t random = timeline::mixed(sampler.setup->ticks(), 0);
-  if (source.on_time) source.event.set_period(kOnTimePeriodNs + random % kMostAddedToPeriodNs);
+  if (ended) source.event.close();
 }
 
 void stop_sampler() {
   for (std::uint16_t lane = 0; lane < Watched::kThreads; ++lane) cancel_signals(lane);
-  for (Source& source : sampler.sources) source.event.close();
+  for (Source& source : sampler.sources) {
+    while (source.in_use.exchange(true)) sched_yield();
+    source.event.close();
+  }
 }
 
 }  // namespace lastin::watch

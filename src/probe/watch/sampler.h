@@ -14,9 +14,13 @@ namespace lastin::watch {
 // number that is not 0. It can take tens of milliseconds.
 void prepare_sampler(const Setup& setup, int events);
 
-// On the lane's own thread, around a stretch that usually takes `usual_ticks`.
-void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks);
+// On the lane's own thread, around a stretch that usually takes `usual_ticks`. If its samples fit
+// their buffer until it is overdue, the second collects them, and the watchdog need not wake.
+void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks,
+                        std::uint64_t due_in_ticks);
 void end_long_stretch(std::uint16_t lane);
+// The thread is ending, perhaps in such a stretch.
+void leave_samples_to_watchdog(std::uint16_t lane);
 
 enum class Blocked : std::uint8_t { no, on_file, elsewhere };
 

@@ -26,9 +26,6 @@ constexpr std::uint64_t kWatchdogSliceNs = 100'000;
 constexpr std::uint64_t kLookEveryMs = 3;
 constexpr std::uint64_t kOverdueToALook = 3;
 constexpr std::uint64_t kWaitToALook = 4;
-constexpr std::uint64_t kTicksToOneSpent = 2'000;
-constexpr std::uint64_t kSavedUpMs = 8;
-constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the agent wanted.
 constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
 // By then the signal of the latest look has come, even at 100 ticks a second.
 constexpr int kHoldSignalMs = 12;
@@ -50,8 +47,7 @@ struct Watchdog {
   std::atomic<bool> running = false;
   std::atomic<void (*)()> on_closed = nullptr;
   std::array<Alarm, Watched::kThreads> by_lane{};
-  std::atomic<std::uint64_t> paid_until_ticks = 0;  // When the looks so far will have been earned.
-  std::atomic<std::uint32_t> wanted_seen = 0;
+  LookBudget budget;
 };
 constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -85,13 +81,9 @@ std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   }
   // It may have lost the core meanwhile.
   const std::uint64_t spent = std::min(watchdog.setup.ticks() - now, ms) + kWakingUs * ms / 1'000;
-  const std::uint32_t wanted = watchdog.setup.shared->wanted;
-  const std::uint64_t refund =
-      (wanted - watchdog.wanted_seen) * kLooksToADelay * spent * kTicksToOneSpent;
-  watchdog.wanted_seen = wanted;
-  const std::uint64_t owed = std::max(watchdog.paid_until_ticks.load(), now) - now;
-  watchdog.paid_until_ticks = now + owed - std::min(owed, refund) + spent * kTicksToOneSpent;
-  return std::max(kLookEveryMs * ms, (now - std::min(now, due)) / kOverdueToALook);
+  watchdog.budget.spend(now, spent);
+  return std::max({kLookEveryMs * ms, (now - std::min(now, due)) / kOverdueToALook,
+                   watchdog.budget.patience_ticks(now) / 2});
 }
 
 void* run_watchdog(void* /*unused*/) {
@@ -142,6 +134,7 @@ void* run_watchdog(void* /*unused*/) {
 
 void start_watchdog(const Setup& setup) {
   watchdog.setup = setup;
+  watchdog.budget.begin(setup.ticks_per_ms, setup.shared->wanted);
   watchdog.alarms = above_standard(epoll_create1(EPOLL_CLOEXEC));
   watchdog.events = above_standard(epoll_create1(EPOLL_CLOEXEC));
   epoll_event any_alarm{EPOLLIN, {.u64 = 0}};
@@ -192,6 +185,7 @@ void remove_thread(std::uint16_t lane) {
   watchdog.by_lane[lane].progress = nullptr;
   watchdog.setup.shared->threads[lane] = 0;
   take_back_signal_stack(lane);
+  leave_samples_to_watchdog(lane);
 }
 
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {
@@ -202,11 +196,7 @@ void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {
   timerfd_settime(watchdog.by_lane[lane].timer - 1, 0, &setting, nullptr);
 }
 
-bool over_budget(std::uint64_t ticks) {
-  if (watchdog.setup.shared->wanted != watchdog.wanted_seen) return false;  // A refund is due.
-  return watchdog.paid_until_ticks.load(std::memory_order_relaxed) >
-         ticks + kSavedUpMs * watchdog.setup.ticks_per_ms * kTicksToOneSpent;
-}
+const LookBudget& look_budget() { return watchdog.budget; }
 
 std::uint64_t ticks_per_ms() { return watchdog.setup.ticks_per_ms; }
 

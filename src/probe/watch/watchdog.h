@@ -4,6 +4,7 @@
 #pragma once
 
 #include "probe/watch/deadline.h"
+#include "probe/watch/look_budget.h"
 
 namespace lastin::watch {
 
@@ -33,7 +34,6 @@ void remove_thread(std::uint16_t lane);
 // 0 turns it off.
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks);
 std::uint64_t ticks_per_ms();
-// Whether samples that the agent had no use for have taken a two-thousandth of the time.
-bool over_budget(std::uint64_t ticks);
+const LookBudget& look_budget();
 
 }  // namespace lastin::watch

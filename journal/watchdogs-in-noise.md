@@ -1,0 +1,35 @@
+# Watchdogs in a noisy job
+
+**Problem.** On 64 noisy machines each rank's watchdog woke 17 times a second, for 90 us each. Together they took twice the agents' time. A model measured that; the causes below come from reading the code, and from counting alarms in virtual time.
+
+| Why a thread of ours woke | Change |
+| --- | --- |
+| One rank's delay made every waiting rank's alarm ring, unless that call had waited long in one of its last four runs. | A call that has waited long gets no alarm for 30 s of runs that are 1 ms or more apart. |
+| An op was overdue 2.5 ms past the lesser of its last two runs, however widely it varies. | Or past four median deviations, up to twice its length. |
+| Only ops with a habit heeded the budget for looks. | An overdraft makes all ops overdue later, by up to 16 ms, so the largest losses keep their samples. The budget fell from 0.05% to 0.02%. |
+| After a late sleep, an op was looked at every 3 ms for 128 runs. | Not for a sleep within its spread, nor while the budget is overdrawn. |
+| Samples of ops that are on time woke the watchdog nine times a second. | The rank collects them itself, if its ops are due within 128 ms. |
+| The agent's thread for stopped ranks woke twice for each alarm of any rank. | After 100 fruitless pauses of 1 ms, they last 160 ms, but for three a second. |
+
+## Counts
+
+From `tests/watch/deadline_test.cpp`.
+
+| Alarms that rang | Before | Now |
+| --- | --- | --- |
+| In 2,000 waits, of which one in ten takes 20 ms | 139 | 1 |
+| In 135 healthy runs of an op of 40 to 52 ms | 48 | 1 |
+| In 100 s in which one op in ten is up to 12 ms late | 2,863 | 479, of which 200 were saved up |
+
+Every delay of 25 ms rang in both.
+
+**A wrong guess.** The agent gave looks back only for a delay of half its op. With the budget now binding on all ops, sleeps of 12 ms in an op of 20 lost their stacks after 35 of them.
+So it gives them back for any rank's own delay of 8 ms or more.
+
+## Set aside
+
+- **A quantile for the spread.** A delay in every fifth run would then count as usual. The median does not move.
+- **Waiters' alarms drawing on the budget.** Frequent real delays would then raise everybody's patience past their own length.
+- **No alarm in any call.** That takes two system calls for each, 1.5% at 4,400 exchanges a second, where a waiter's needless look costs the job almost nothing. So such a rank still wakes once for each wait over 4 to 6 ms.
+- **A hook in the library's progress loop,** which would push the alarm back while a rank spins. It is private to Open MPI. Not built.
+- **Pushing the alarm every 4 ms.** A model's prototype saved 0.05%, and lost the stacks of 12 ms delays where only the signal is allowed.

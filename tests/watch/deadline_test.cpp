@@ -1,0 +1,127 @@
+// How often a thread's alarm rings, in virtual time. A tick is a microsecond.
+#include "probe/watch/deadline.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <random>
+
+#include "probe/watch/sampler.h"
+#include "probe/watch/timer_signal.h"
+
+namespace lastin::watch {
+namespace {
+
+constexpr std::uint64_t kMs = 1'000;
+constexpr std::uint64_t kLookTicks = 80;
+
+struct FakeWatchdog {
+  std::uint64_t now = kMs;
+  std::uint64_t rings_at = 0;
+  int alarms_set = 0;
+  std::atomic<std::uint32_t> wanted = 0;
+  LookBudget budget;
+};
+std::optional<FakeWatchdog> fake;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+}  // namespace
+
+bool add_thread(std::uint16_t /*lane*/, const Progress& /*progress*/) { return true; }
+void remove_thread(std::uint16_t /*lane*/) {}
+void set_alarm(std::uint16_t /*lane*/, std::uint64_t in_ticks) {
+  fake->rings_at = fake->now + in_ticks;
+  ++fake->alarms_set;
+}
+std::uint64_t ticks_per_ms() { return kMs; }
+const LookBudget& look_budget() { return fake->budget; }
+void on_progress(std::uint16_t /*lane*/) {}
+void begin_long_stretch(std::uint16_t /*lane*/, std::uint64_t /*ticks*/,
+                        std::uint64_t /*usual_ticks*/, std::uint64_t /*due_in_ticks*/) {}
+void end_long_stretch(std::uint16_t /*lane*/) {}
+
+namespace {
+
+class Alarms : public testing::Test {
+ protected:
+  Alarms() {
+    fake.emplace().budget.begin(kMs, fake->wanted);
+    deadline_.watch(0);
+  }
+
+  // These two return whether the alarm rang in that stretch.
+  bool work(std::uint64_t ticks) { return stretch(false, ticks); }
+  bool wait(std::uint64_t ticks) { return stretch(true, ticks); }
+  std::uint64_t up_to(std::uint64_t most) { return random_() % (most + 1); }
+
+ private:
+  bool stretch(bool call, std::uint64_t ticks) {
+    deadline_.begin(op_, call, fake->now, std::exchange(ended_ticks_, ticks));
+    const bool rings = fake->rings_at < fake->now + ticks;
+    if (rings && !call) fake->budget.spend(fake->rings_at, kLookTicks);
+    fake->now += ticks;
+    return rings;
+  }
+
+  // What is known of an op outlives a Deadline, so each test has a new one.
+  static inline timeline::OpIndex ops_ = 1;  // NOLINT(*-avoid-non-const-global-variables)
+  timeline::OpIndex op_ = ++ops_;
+  Deadline deadline_;
+  std::uint64_t ended_ticks_ = 0;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc*): the counts must repeat.
+};
+
+TEST_F(Alarms, DoNotRingForARankThatOnlyWaits) {
+  int rings = 0;
+  for (int step = 0; step < 2'000; ++step) {
+    work(1'500);
+    rings += wait(up_to(9) == 0 ? 20 * kMs : 10) ? 1 : 0;
+  }
+  EXPECT_LE(rings, 1);
+}
+
+TEST_F(Alarms, AreNotSetForEachOfASolversCallsBecauseOneWaited) {
+  for (int sum = 0; sum < 50'000; ++sum) {
+    work(15);
+    wait(sum % 5'000 == 0 ? 20 * kMs : 5);
+  }
+  EXPECT_LE(fake->alarms_set, 650) << "in one second of sums";
+}
+
+TEST_F(Alarms, RingForADelayAndNotWithinAnOpsUsualSpread) {
+  int needless = 0;
+  for (int step = 0; step < 200; ++step) {
+    const bool delayed = step > 30 && step % 5 == 0;
+    const bool rang = work(40 * kMs + up_to(12 * kMs) + (delayed ? 45 * kMs : 0));
+    wait(10);
+    EXPECT_TRUE(rang || !delayed) << step;
+    needless += rang && !delayed && step > 30 ? 1 : 0;
+  }
+  EXPECT_LE(needless, 5);
+}
+
+TEST_F(Alarms, RingForEachOfManySmallDelaysInASteadyOpIfTheAgentWantsThem) {
+  for (int step = 0; step < 3'000; ++step) {
+    const bool delayed = step > 3 && step % 3 == 0;
+    const bool rang = work(10 * kMs + up_to(200) + (delayed ? 8 * kMs : 0));
+    wait(10);
+    ASSERT_TRUE(step <= 3 || rang == delayed) << step;
+    fake->wanted += delayed ? 1 : 0;
+  }
+}
+
+// One op in ten is late by up to 12 ms, which is over 30 times a second.
+TEST_F(Alarms, GoToTheLargestLossesInANoisyJob) {
+  int rings = 0;
+  for (int step = 0; fake->now < 100'000 * kMs; ++step) {
+    const bool delayed = step % 1'000 == 999;
+    const std::uint64_t noise_ticks = up_to(9) == 0 ? up_to(12 * kMs) : 0;
+    const bool rang = work(2'200 + (delayed ? 25 * kMs : noise_ticks));
+    wait(10);
+    EXPECT_TRUE(rang || !delayed) << step;
+    rings += rang ? 1 : 0;
+  }
+  EXPECT_LE(rings, 500) << "in 100 seconds";
+}
+
+}  // namespace
+}  // namespace lastin::watch
