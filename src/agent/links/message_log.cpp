@@ -192,7 +192,7 @@ std::optional<FarEnd> MessageLog::far_end(const AwaitedMessage& message, Nanos e
   });
   // A thread tells of lost time only when its stretch ends.
   if (previous < message.to && !has_waited) return std::nullopt;
-  for (const Stretch& kept : lane_.kept(ready, message.to)) {
+  for (const Stretch& kept : lane_.kept_times(ready, message.to)) {
     if (const auto polled = kept.call ? lane_.work_between_polls(kept, ready) : std::nullopt)
       end.away_ns += std::max<Nanos>(std::min(polled->to, message.to) - polled->from, 0);
   }

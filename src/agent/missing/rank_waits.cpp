@@ -272,7 +272,7 @@ bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
       after != 0 ? rank.op(static_cast<timeline::OpIndex>(after)).kind->to : nullptr;
   const bool in_call = tail.in_call();
   const bool polls = tail.polls(clock.horizon_ticks());
-  const std::span<const Stretch> kept = rank.lanes()[tail.index()].kept({}, began);
+  const std::span<const Stretch> kept = rank.lanes()[tail.index()].notable({}, began);
   int precedents = 0;
   for (auto one = kept.rbegin(); one != kept.rend() && precedents < 2; ++one) {
     if (2 * (one->to - one->from) < clock.horizon() - began) continue;

@@ -6,6 +6,7 @@ namespace lastin::agent {
 namespace {
 
 constexpr Nanos kComparedWithinNs = 60 * kSecond;
+constexpr std::uint64_t kMostRoutine = 512;
 constexpr Likeness kAnyLength{0, kComparedWithinNs << 16};
 
 std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stretch> kept,
@@ -25,15 +26,17 @@ std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stret
 }  // namespace
 
 std::vector<OpRun> own_runs_like(const OpRun& run, RunTime until, Likeness like, std::size_t most) {
-  return runs_like(run, *run.rank, run.history().kept(run.work->from - kComparedWithinNs, until),
-                   like, most);
+  return runs_like(
+      run, *run.rank,
+      run.history().kept_times(run.work->from - kComparedWithinNs, until, kMostRoutine), like,
+      most);
 }
 
 std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Likeness like) {
   std::vector<OpRun> runs;
   for (Rank& rank : ranks.all()) {
     if (&rank == run.rank || run.lane >= rank.lanes().size()) continue;
-    const auto kept = rank.lanes()[run.lane].kept(run.work->from, run.work->to);
+    const auto kept = rank.lanes()[run.lane].kept_times(run.work->from, run.work->to);
     std::ranges::copy(runs_like(run, rank, kept, like, SIZE_MAX), std::back_inserter(runs));
   }
   return runs;

@@ -84,7 +84,7 @@ void SeldomTally::add_totals(Rank& rank) {
 
 // Long runs are known one by one, so what the rank took in earlier generations does not count.
 void SeldomTally::add_long_runs(const LaneHistory& lane, RunTime from, RunTime to) {
-  for (const Stretch& run : lane.kept(from, to)) {
+  for (const Stretch& run : lane.kept_times(from, to)) {
     if (run.call || run.op >= matches_.size() || matches_[run.op].work == nullptr) continue;
     const LostTime lost = lane.lost(run.from, run.to);
     matches_[run.op].work->long_ns += run.to - run.from - lost.ours_ns - lost.runnable_ns;
