@@ -4,6 +4,7 @@
 // This header needs no C++ runtime, since it is compiled into probes.
 #pragma once
 
+#include "timeline/chore_clock.h"
 #include "timeline/ring.h"
 
 namespace lastin::timeline {
@@ -97,6 +98,7 @@ struct Watched {
   std::atomic<std::int32_t> alarms;
   std::array<std::atomic<std::int32_t>, kThreads> threads;  // By lane; 0 if it is not watched.
   std::atomic<std::uint32_t> wanted;  // The agent counts the delays that it needed a stack for.
+  ChoreClock chores;
   Ring<std::uint64_t, 8> continued;   // The ticks at which stops ended.
   SampleRing samples;                 // Of stretches that have become overdue, from their start.
   SampleRing on_time;                 // Of all long stretches, where that needs no signal.
