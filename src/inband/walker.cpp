@@ -100,7 +100,7 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
   walk.next = release.from.op;
 }
 
-void Walker::report(Walk& walk) {
+void Walker::report(Walk& walk, WalkEnd ending) {
   const bool direct = walk.way_home.empty();
   const std::size_t way = direct ? 1 + post_.tree_to(walk.id.barrier, walk.root) : 0;
   PathSummaryStream& stream = to_roots_[{walk.root, way}];
@@ -114,8 +114,7 @@ void Walker::report(Walk& walk) {
     Leg{walk.root, walk.id.barrier}.begin_message(out);
     out.id(MessageType::fragment);
   }
-  Fragment{walk.id,   walk.sent,    walk.ending,   walk.held_by,
-           walk.next, walk.summary, links_.view(), way}
+  Fragment{walk.id, walk.sent, ending, walk.held_by, walk.next, walk.summary, links_.view(), way}
       .encode(post_.self(), stream, out);
   post_.route_for(walk.id.barrier, direct ? walk.root : post_.self(), out.view());
   walk.sent = walk.found;
@@ -123,7 +122,7 @@ void Walker::report(Walk& walk) {
 }
 
 void Walker::pass_on(Walk& walk, const Leg& leg) {
-  if (links_.size() > kCarriedBytes) report(walk);
+  if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
   std::vector<Leg>& way_home = walk.way_home;
   if (way_home.size() == kMostLegsHome) {
     way_home.clear();
@@ -146,7 +145,7 @@ void Walker::end(Walk& walk, WalkEnd ending) {
     if (post_.self() != NodeId{0}) return pass_on(walk, {NodeId{0}, walk.id.barrier});
     parked_.unpark(walk.summary, walk.since_ns);
   }
-  report(walk);
+  report(walk, ending);
 }
 
 // The summary stands for the rest of the path, so it first gets back what this generation needs.

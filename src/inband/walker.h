@@ -33,7 +33,7 @@ class Walker {
   Mark& mark_of(const WalkId& walk, OpId op);
   [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
   void add_links(const RingEntry& entry, bool occasional, bool ends_walk, Walk& walk);
-  void report(Walk& walk);
+  void report(Walk& walk, WalkEnd ending);
   void end(Walk& walk, WalkEnd ending);
   void pass_on(Walk& walk, const Leg& leg);
   void fold(Walk& walk);

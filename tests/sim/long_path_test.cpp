@@ -163,6 +163,19 @@ TEST_P(LongPath, KeepsACauseThatWasParkedLongBeforeASeldomBarrierAsks) {
   EXPECT_TRUE(record.chains.at(0).fold);
 }
 
+// The links are too many to take along to node 0, and so are sent ahead.
+TEST_P(LongPath, ThatFoldsAfterManyLinksOfOneNodeWaitsForItsParkedCause) {
+  Json workload = calm(R"({"nodes": 4, "steps": 2001, "barriers": {"step": "all", "seldom": "all"},
+    "ops": [
+    {"name": "work", "us": 500, "arrive": "step", "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "check", "us": 1, "every": 1000, "arrive": "seldom", "after": [{"op": "work"}]}]})");
+  workload["simulation"]["ring_ops"] = 256;
+  workload["delays"] = {delay("work", 2, {1'500, 2'000}, 100), delay("work", 3, 1'100, 200'000)};
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(blames(trial.ledger().log("seldom").records.at(2), CauseKind::op, 3, "work"));
+}
+
 TEST_P(LongPath, OfStepsThatEachHaveADelayDoesNotLengthenTheirMessages) {
   constexpr int kSteps = 600;
   Json workload = calm(R"({"nodes": 16, "steps": 600, "barriers": {"step": "all"}, "ops": [
