@@ -1,11 +1,12 @@
-// The load on a large MPI job's agents and writer: under a solver, and as it starts and splits.
+// The load on a large MPI job's agents and writer: under a solver, as it starts and splits, and in
+// the bursts of a model with halos.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
 
 #include "heap_by_node.h"
-#include "mpi_sim/job.h"
+#include "mpi_sim/judge.h"
 #include "record/batch.h"
 #include "record/batch_builder.h"
 
@@ -174,6 +175,57 @@ Scenario with_host_sums(Scenario scenario) {
   return scenario;
 }
 
+// Simulated agents take no time, so this shows what the rounds of messages alone cost.
+struct Wakes final : sim::Observer {
+  static constexpr Nanos kCostNs = 40 * kMicro;
+
+  void woke(NodeId /*node*/, SimTime time) override {
+    if (time.ns < from_ns || time.ns >= to_ns) return;
+    ++count;
+    held_ns += time.ns + kCostNs - std::max(std::exchange(until_ns, time.ns + kCostNs), time.ns);
+  }
+
+  Nanos from_ns = 3 * kSecond / 2;
+  Nanos to_ns = from_ns + 8 * kBurstPeriodNs;
+  Nanos until_ns = 0;
+  Nanos held_ns = 0;
+  std::uint64_t count = 0;
+};
+
+void bursts(const Options& options, std::uint32_t halos) {
+  constexpr Nanos kWorkNs = 200 * kMicro;
+  constexpr std::uint32_t kDelays = 20;
+  Wakes wakes;
+  Scenario scenario = cluster(options);
+  scenario.steps = static_cast<std::uint32_t>(wakes.to_ns / (halos * kWorkNs));
+  scenario.step = {};
+  for (std::uint32_t halo = 0; halo < halos; ++halo)
+    scenario.step.push_back({Verb::sendrecv, kWorkNs, 0, halo % 2 != 0 ? 1U : 6U});
+  scenario.step.push_back({Verb::allreduce, kMicro});
+  for (std::uint32_t delay = 0; delay < kDelays; ++delay) {
+    const std::uint32_t step = scenario.steps * (kDelays / 4 + delay) / (3 * kDelays / 2);
+    scenario.delays.push_back(
+        {(halos + 1) * step, 7 * step % scenario.ranks, DelayKind::extra_work, 5 * kMilli});
+  }
+  const Execution execution(scenario);
+  Ledger ledger;
+  Job job(execution, ledger, {.observer = &wakes});
+  Nanos lag_ns = 0;
+  std::size_t seen = 0;
+  for (SimTime now; !job.run_until(now); now = now + kMilli) {
+    if (ledger.logs().empty()) continue;
+    for (const auto& records = ledger.world().records; seen < records.size(); ++seen)
+      lag_ns = std::max(lag_ns, job.run_time_ns(now) - records[seen].triggered_ns);
+  }
+  const Findings findings = judge(execution, job, ledger);
+  fmt::print(
+      "| Hosts | One way, us | Halos | Held, % | Wakes a burst | Oldest record, ms | Named | Wrong "
+      "|\n| {} | {} | {} | {:.2f} | {} | {} | {} of {} | {} |\n",
+      options.hosts, options.link_us, halos,
+      100 * static_cast<double>(wakes.held_ns) / static_cast<double>(wakes.to_ns - wakes.from_ns),
+      wakes.count / 8, lag_ns / kMilli, findings.named, findings.held_up, findings.wrong);
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim
 
@@ -181,14 +233,18 @@ int main(int argc, char** argv) {
   CLI::App app("Measures a simulated MPI job's agents: the median, the busiest and the root.");
   lastin::mpi_sim::Options options;
   bool start = false;
+  std::uint32_t halos = 0;
   app.add_option("--hosts", options.hosts)->check(CLI::Range(2, 8'192))->capture_default_str();
   app.add_option("--ranks-per-host", options.ranks_per_host)->check(CLI::Range(1, 128));
   app.add_option("--generations", options.generations)->check(CLI::Range(100, 1'000'000));
   app.add_option("--link-us", options.link_us, "One way, between agents")
-      ->check(CLI::Range(1, 999));
+      ->check(CLI::Range(1, 1'000));
   app.add_flag("--udp-only", options.udp_only, "The program's collectives bracket no clocks");
   app.add_flag("--start", start, "Measure starting and splitting, and not a solver");
+  app.add_option("--halos", halos, "Measure the bursts of a model with so many before each sum")
+      ->check(CLI::Range(1, 1'000));
   CLI11_PARSE(app, argc, argv);
+  if (halos > 0) return lastin::mpi_sim::bursts(options, halos), 0;
   if (!start) return lastin::mpi_sim::solver(options), 0;
   fmt::print("| Ranks | Program | CPU ms | Traffic, kB | Peak heap, MB |\n");
   const lastin::mpi_sim::Scenario plain = cluster(options);

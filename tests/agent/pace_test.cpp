@@ -18,9 +18,10 @@ Scenario paced_model(std::uint32_t hosts, std::uint32_t sums, std::uint32_t call
 }
 
 struct WatchedPace final : sim::Observer, RecordSink {
-  explicit WatchedPace(const Scenario& scenario) : execution(scenario) {
+  explicit WatchedPace(const Scenario& scenario, std::optional<std::uint64_t> sums = {})
+      : execution(scenario) {
     EXPECT_TRUE(job.finish());
-    EXPECT_EQ(generations, scenario.steps);
+    EXPECT_EQ(generations, sums.value_or(scenario.steps));
   }
 
   // The run times of all agents' wakes from one time to another.
@@ -113,6 +114,16 @@ TEST(Pace, IsQuickOnlyForTheFirstSecondsOfAWait) {
   EXPECT_THAT(run.told_missing_ns,
               testing::AllOf(testing::Gt(2 * kSecond), testing::Lt(3 * kSecond)));
   EXPECT_GE(run.beats_between(3 * kSecond, 5 * kSecond), 50);
+  EXPECT_LE(run.beats_between(7 * kSecond, 9 * kSecond), 26);
+}
+
+TEST(Pace, StaysCalmBesideRanksThatAlwaysWaitLongForMessages) {
+  Scenario scenario = paced_model(2, 1, 1);
+  scenario.step = {{Verb::sendrecv, kMilli}};
+  scenario.steps = 12;
+  for (std::uint32_t call = 0; call < scenario.steps; ++call)
+    scenario.delays.push_back({call, 0, DelayKind::extra_work, 900 * kMilli});
+  const WatchedPace run(scenario, 0);
   EXPECT_LE(run.beats_between(7 * kSecond, 9 * kSecond), 26);
 }
 

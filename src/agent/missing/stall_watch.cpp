@@ -49,16 +49,18 @@ StallWatch::StallWatch(Post& post, const Tree& agents, Ranks& ranks, const RunCl
       inherits_(changed_) {}
 
 StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t called_ticks,
-                                                             const RunClock& clock, bool may_look) {
+                                                             const RunClock& clock,
+                                                             std::int64_t beats, bool may_look) {
   const RunTime now = clock.horizon();
   if (called_ticks > called_ticks_) {
     called_ticks_ = std::min(called_ticks, clock.horizon_ticks());
     moved_ = clock.at(called_ticks_);
     look_due_ = moved_ + kShortestStallNs;
-    still_turns_ = 0;
+    still_beats_ = 0;
     return Turn::moved;
   }
-  if (++still_turns_ < kFewestStillTurns || now < look_due_ || !may_look) return Turn::still;
+  still_beats_ += beats;
+  if (still_beats_ < kFewestStillBeats || now < look_due_ || !may_look) return Turn::still;
   look_due_ = now + std::clamp((now - moved_) / 8, kClosestLooksNs, kFurthestLooksNs);
   return Turn::look_due;
 }
@@ -88,8 +90,8 @@ void StallWatch::review_ends() {
   changed_ |= std::exchange(being_ended_, being_ended) != being_ended;
 }
 
-void StallWatch::review(const NodeSet& silent_agents) {
-  if (over_) return;
+bool StallWatch::review(const NodeSet& silent_agents, std::int64_t beats) {
+  if (over_) return false;
   review_ends();
   if (!has_finalized_) {
     has_finalized_ = ends_.all_ended && !ends_.any_dead;
@@ -100,15 +102,19 @@ void StallWatch::review(const NodeSet& silent_agents) {
         if (!rank.unusual.empty()) rank.stillness.look_now();
       }
     }
-    const Stillness::Turn turn = stillness_.take_turn(latest_call_ticks(), clock_, !being_ended_);
+    const Stillness::Turn turn =
+        stillness_.take_turn(latest_call_ticks(), clock_, beats, !being_ended_);
     if (turn == Stillness::Turn::look_due) look();
     if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
-    review_ranks();
+    review_ranks(beats);
   }
   review_children(silent_agents);
   if (!first_review_) first_review_ = clock_.horizon();
   inherits_ = inherits_ && (being_ended_ || clock_.horizon() - *first_review_ < kFindingAgainNs);
-  if (changed_ && !inherits_) tell();
+  if (!changed_ || inherits_) return false;
+  const bool had_told = told_;
+  tell();
+  return told_ != had_told;
 }
 
 void StallWatch::review_alone() {
@@ -123,14 +129,15 @@ void StallWatch::review_alone() {
   if (goes_on && changed_ && !over_) tell();
 }
 
-void StallWatch::review_ranks() {
+void StallWatch::review_ranks(std::int64_t beats) {
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
     auto& [stillness, unusual, latest_poll_ticks, earlier_poll_ticks] = *watched++;
     if (rank.lanes().empty()) continue;
     const bool dead = ends_.dead.contains(rank.id());
     const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
-    const Stillness::Turn turn = stillness.take_turn(lane.called_ticks(), clock_, !being_ended_);
+    const Stillness::Turn turn =
+        stillness.take_turn(lane.called_ticks(), clock_, beats, !being_ended_);
     if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)
       earlier_poll_ticks = std::exchange(latest_poll_ticks, lane.polled_ticks);
     if (turn == Stillness::Turn::still) continue;

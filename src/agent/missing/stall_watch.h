@@ -29,9 +29,10 @@ class StallWatch {
   StallWatch(Post& post, const Tree& agents, Ranks& ranks, const RunClock& clock,
              Placement& placement, RecordSink& sink, bool is_successor);
 
-  // Call these in each turn, the second after the ranks' refresh.
+  // Call these in each turn, the second after the ranks' refresh. That takes for how many beats
+  // the agent has run since the last, and gives whether it has told of a stall's start or end.
   void on_ends(Ends ends) { ends_ = std::move(ends); }
-  void review(const NodeSet& silent_agents);
+  bool review(const NodeSet& silent_agents, std::int64_t beats);
   // In place of that, until the agents have met. It only takes back a hang whose ranks go on.
   void review_alone();
   // Takes a Topic::stall.
@@ -46,17 +47,18 @@ class StallWatch {
   class Stillness {
    public:
     enum class Turn : std::uint8_t { moved, still, look_due };
-    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock, bool may_look);
-    void look_now() { look_due_ = {}, still_turns_ = kFewestStillTurns; }
+    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock, std::int64_t beats,
+                   bool may_look);
+    void look_now() { look_due_ = {}, still_beats_ = kFewestStillBeats; }
 
    private:
     // Ranks that were suspended along with their agent get a moment to go on.
-    static constexpr std::uint32_t kFewestStillTurns = 5;
+    static constexpr std::int64_t kFewestStillBeats = 5;
 
     std::uint64_t called_ticks_ = 0;
     RunTime moved_;
     RunTime look_due_;
-    std::uint32_t still_turns_ = 0;
+    std::int64_t still_beats_ = 0;
   };
   struct WatchedRank {
     Stillness stillness;
@@ -74,7 +76,7 @@ class StallWatch {
 
   [[nodiscard]] std::uint64_t latest_call_ticks() const;
   void review_ends();
-  void review_ranks();
+  void review_ranks(std::int64_t beats);
   void review_children(const NodeSet& silent_agents);
   JobStall look_at_dead(Rank& rank);
   void look();
