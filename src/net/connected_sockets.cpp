@@ -1,14 +1,13 @@
 #include "net/connected_sockets.h"
 
-#include <linux/net_tstamp.h>
 #include <sys/socket.h>
 
 #include "net/address.h"
 
 namespace lastin {
 
-ConnectedSockets::ConnectedSockets(const Fd& sender, int buffer_bytes, bool stamps)
-    : own_(address_of(sender)), buffer_bytes_(buffer_bytes), stamps_(stamps) {
+ConnectedSockets::ConnectedSockets(const Fd& sender, int buffer_bytes)
+    : own_(address_of(sender)), buffer_bytes_(buffer_bytes) {
   set_socket_option(sender, SO_REUSEADDR, 1);
 }
 
@@ -17,7 +16,6 @@ Fd ConnectedSockets::open(const sockaddr_in& address) const {
   if (!connected) return {};
   set_socket_option(connected, SO_REUSEADDR, 1);
   set_socket_option(connected, SO_SNDBUF, buffer_bytes_);
-  if (stamps_) set_socket_option(connected, SO_TIMESTAMPING, SOF_TIMESTAMPING_SOFTWARE);
   if (bind(connected.get(), reinterpret_cast<const sockaddr*>(&own_), sizeof own_) != 0 ||
       connect(connected.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return {};

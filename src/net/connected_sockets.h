@@ -16,8 +16,7 @@ class ConnectedSockets {
   // Enough for a node's tree and its neighbours, and few beside the application's own files.
   static constexpr std::size_t kMost = 32;
 
-  // With `stamps`, they report the transmit stamps that a send asks for.
-  ConnectedSockets(const Fd& sender, int buffer_bytes, bool stamps);
+  ConnectedSockets(const Fd& sender, int buffer_bytes);
 
   // Negative if that peer has none, and is for the unconnected sender.
   int to(NodeId peer, const sockaddr_in& address);
@@ -27,7 +26,6 @@ class ConnectedSockets {
 
   sockaddr_in own_;
   int buffer_bytes_;
-  bool stamps_;
   HotHashMap<NodeId, Fd> sockets_;  // Not open if that failed, as when files ran out.
 };
 
