@@ -12,7 +12,7 @@ struct BarrierState::Arrival final : Effect {
   Values values;
   Nanos call_ns = 0;  // From the program's call until the time that its origin has, at most.
 
-  EventPtr perform() override { return barrier->perform(*this); }
+  EventPtr perform(const Origin& end) override { return barrier->perform(*this, end); }
   EventPtr brake() override { return barrier->brake(generation); }
 };
 
@@ -30,7 +30,7 @@ void BarrierState::arrive(Generation generation, std::span<const double> values,
   }
 }
 
-EventPtr BarrierState::perform(const Arrival& arrival) {
+EventPtr BarrierState::perform(const Arrival& arrival, const Origin& end) {
   if (arrival.generation >= open() && arrival.generation - open() >= kMaxOpen) {
     core().fail(core().config().self,
                 fmt::format("arrived at generation {} of \"{}\" while {} was open: wait for a "
@@ -38,7 +38,7 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
                             raw(arrival.generation), name(), raw(open()), kMaxOpen));
     return nullptr;
   }
-  if (!count(arrival.generation, arrival.values, arrival.origin, arrival.precondition,
+  if (!count(arrival.generation, arrival.values, end, arrival.precondition,
              scheduler_.return_ns() + arrival.call_ns)) {
     core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
                                                   raw(arrival.generation), name()));

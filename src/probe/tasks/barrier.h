@@ -34,7 +34,7 @@ class BarrierState final : public BarrierEndpoint {
  private:
   struct Arrival;
 
-  EventPtr perform(const Arrival& arrival);
+  EventPtr perform(const Arrival& arrival, const Origin& end);
   EventPtr brake(Generation generation);
   void on_trigger(const Trigger& trigger) override;
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/hot_heap.h"
+#include "base/prefetch.h"
 #include "inband/tracer.h"
 
 namespace lastin {
@@ -45,6 +46,13 @@ struct EventState {
   std::string payload;
 };
 
+// With the counts of its owners, which come just before it.
+[[gnu::always_inline]] inline void prefetch_event(const EventState* event,
+                                                  std::size_t bytes = sizeof(EventState)) {
+  constexpr std::size_t kCountBytes = 16;
+  prefetch(reinterpret_cast<const char*>(event) - kCountBytes, kCountBytes + bytes);
+}
+
 // Appends an event, and now and then removes those that have been released.
 const EventPtr& add_pending(std::vector<EventPtr>& events, EventPtr event);
 
@@ -66,8 +74,8 @@ struct Task : EventState {
 // A send, a credit or an arrival.
 struct Effect : EventState {
   virtual ~Effect() = default;
-  // `origin` is the end of a local op. Returns an event if the issuer should slow down until then.
-  virtual EventPtr perform() = 0;
+  // `end` is that of a local op. Returns an event if the issuer should slow down until then.
+  virtual EventPtr perform(const Origin& end) = 0;
   // Asked once, as the op that issued it ends. Returns an event if the node is so far ahead that
   // the op and its spawned successor must wait, even if the effect itself still does.
   virtual EventPtr brake() { return nullptr; }

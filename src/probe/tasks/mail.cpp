@@ -24,7 +24,7 @@ struct Mail::Letter final : Effect {
   std::uint64_t tag = 0;
   EventPtr room;  // If its sender has been braked.
 
-  EventPtr perform() override { return mail->post(*this); }
+  EventPtr perform(const Origin& end) override { return mail->post(*this, end); }
   EventPtr brake() override { return mail->brake(*this); }
 };
 
@@ -34,8 +34,8 @@ struct Mail::Credit final : Effect {
   Address address;
   bool sender_held = false;
 
-  EventPtr perform() override {
-    mail->give_credit(address, sender_held, &origin);
+  EventPtr perform(const Origin& end) override {
+    mail->give_credit(address, sender_held, &end);
     return nullptr;
   }
 };
@@ -77,14 +77,14 @@ void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const Ev
   scheduler_.issue(std::move(letter), kSendCall, after);
 }
 
-EventPtr Mail::post(const Letter& letter) {
+EventPtr Mail::post(const Letter& letter, const Origin& end) {
   Mesh& mesh = core_.mesh();
   Account& account = accounts_[letter.to];
   const bool full = account.unclaimed_bytes > scheduler_.first_stage().allowed(kUnclaimedBytes);
   account.unsent_bytes -= letter.payload.size();
   account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
   if (letter.to == mesh.self()) {
-    Origin origin = letter.origin;
+    Origin origin = end;
     origin.release.by = DelayedBy::event;
     deliver({letter.to, letter.tag}, letter.payload, origin, full);
   } else {
@@ -92,12 +92,12 @@ EventPtr Mail::post(const Letter& letter) {
     out.varint(letter.tag);
     out.u8(full ? 1 : 0);
     out.text(letter.payload);
-    if (core_.profiler() != nullptr) encode_sender(letter.origin, account.sent, out);
-    mesh.send_stamped(letter.to, out.view(), letter.origin.at);
+    if (core_.profiler() != nullptr) encode_sender(end, account.sent, out);
+    mesh.send_stamped(letter.to, out.view(), end.at);
   }
   if (!full) return nullptr;
   EventPtr room = letter.room && letter.room->awaited > 0 ? letter.room : scheduler_.make_event();
-  room->origin = letter.origin;
+  room->origin = end;
   return account.held.emplace(letter.tag, std::move(room))->second;
 }
 
@@ -124,6 +124,7 @@ void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
 void Mail::deliver(Address address, std::string_view payload, const Origin& origin,
                    bool sender_held) {
   const auto first = unmatched_.lower_bound(address);
+  if (first != unmatched_.end()) prefetch_event(first->second.event.get());
   EventPtr event;
   if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
     event = std::move(first->second.event);

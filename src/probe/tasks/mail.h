@@ -61,7 +61,7 @@ class Mail {
 
   static bool refuses(const Account& account, std::size_t payload_bytes);
   void tell(NodeId to, Word word);
-  EventPtr post(const Letter& letter);
+  EventPtr post(const Letter& letter, const Origin& end);
   EventPtr brake(Letter& letter);
   // `claim` is what made room, if that was an op or a call on the receiver.
   void make_room(const EventPtr& room, const std::optional<Origin>& claim);

@@ -24,6 +24,13 @@ std::optional<PolledWaits> take_polled_waits(LocalTime since) {
   return log != nullptr ? log->take(since) : std::nullopt;
 }
 
+// Events are made a step ahead, and each would be waited for line by line.
+void prefetch_all(const HotVector<EventPtr>& events) {
+  constexpr std::size_t kMostEvents = 8;
+  for (const EventPtr& event : std::span(events).first(std::min(events.size(), kMostEvents)))
+    prefetch_event(event.get());
+}
+
 Nanos thread_age_ns() {
   const ProcessMark mark = ProcessMark::of(static_cast<pid_t>(syscall(SYS_gettid)));
   const auto ticks = static_cast<Nanos>(mark.pid_space.empty() ? 0 : mark.started_ticks);
@@ -151,15 +158,16 @@ void Scheduler::issue(std::shared_ptr<Effect> effect, std::uint64_t subject,
   await_issuer(event, subject);
 }
 
-EventPtr Scheduler::perform(Effect& effect) {
+EventPtr Scheduler::perform(Effect& effect, const Origin& origin) {
   --waiting_effects_;
   if (effect.by_mail) core_.change_duties(-1);
-  if (tracer_ != nullptr && !effect.origin.ends_op())
-    core_.attempt([&] { effect.origin = tracer_->as_op(effect.origin, core_.mesh()); });
-  return effect.perform();
+  if (tracer_ == nullptr || origin.ends_op()) return effect.perform(origin);
+  core_.attempt([&] { effect.origin = tracer_->as_op(origin, core_.mesh()); });
+  return effect.perform(effect.origin);
 }
 
 void Scheduler::trigger(EventState& event) {
+  prefetch_all(event.waiters);
   if (own_thread_) own_thread_->notice(event.origin, event.polled.load(std::memory_order_relaxed));
   event.triggered.store(true, std::memory_order_release);
   for (const EventPtr& waiter : event.waiters) {
@@ -175,7 +183,7 @@ void Scheduler::settle() {
     if (event->role == EventState::Role::plain) {
       trigger(*event);
     } else if (event->role == EventState::Role::effect) {
-      perform(static_cast<Effect&>(*event));
+      perform(static_cast<Effect&>(*event), event->origin);
     } else {
       released_.push_back(std::static_pointer_cast<Task>(std::move(event)));
     }
@@ -271,6 +279,8 @@ void Scheduler::hold_back_successors(Task& task) {
 }
 
 void Scheduler::announce_end(Task& task, LocalTime ended) {
+  prefetch_all(task.issued);
+  prefetch_all(task.waiters);
   if (own_thread_) own_thread_->op_returned(task.worker);
   if (!task.error.empty()) return core_.fail_op(task.error);
   if (tracer_ != nullptr) {
@@ -291,8 +301,8 @@ void Scheduler::announce_end(Task& task, LocalTime ended) {
       task.braked_effect_waits = waits;
     }
     if (waits) continue;
-    if (tracer_ != nullptr) issued->origin = end_on(task.worker, DelayedBy::event);
-    if (const EventPtr until = perform(static_cast<Effect&>(*issued)))
+    if (const EventPtr until =
+            perform(static_cast<Effect&>(*issued), end_on(task.worker, DelayedBy::event)))
       await(workers_[task.worker], first_stage_.add(make_event(), until));
     issued = nullptr;
   }

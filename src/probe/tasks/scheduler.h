@@ -71,6 +71,7 @@ class Scheduler {
       note_exception(task);
     }
     const LocalTime ended = clock.now();
+    prefetch_event(&task, sizeof task);
     leave_body(task);
     return ended;
   }
@@ -91,7 +92,7 @@ class Scheduler {
   void await_issuer(const EventPtr& waiter, std::uint64_t subject);
   const Origin& end_on(std::size_t worker, DelayedBy by);
   void trigger(EventState& event);
-  EventPtr perform(Effect& effect);
+  EventPtr perform(Effect& effect, const Origin& origin);
   void give_way(Brakes& stage);
   void hold_back_successors(Task& task);
 
