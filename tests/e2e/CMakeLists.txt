@@ -82,7 +82,7 @@ endfunction()
 file(GLOB files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS test_*.py known/test_*.py)
 list(REMOVE_ITEM files known/test_ulfm.py)
 if(LASTIN_SANITIZER) # left_out.py says why.
-  list(FILTER files EXCLUDE REGEX "^known/|^test_(install|mpi_cost|replay_timing).py$")
+  list(FILTER files EXCLUDE REGEX "^known/|^test_(install|mpi_cost|replay_timing|runtime_cost).py$")
 endif()
 foreach(file IN LISTS files)
   string(REGEX REPLACE "^(e2e/)?([a-z0-9]+)/test_(.*)\\.py$" "\\2_\\3" name e2e/${file})

@@ -25,6 +25,7 @@ LEFT_OUT = {
         "test_mpi_hangs.py::test_a_handler_that_*": "its handler makes unsafe calls on purpose",
         "test_batch_ends.py::test_so_does_a_rank_*": "two sanitizers cannot share a process",
         "test_mpi_cost.py::*": "it counts the instructions of an ordinary build",
+        "test_runtime_cost.py::*": "a sanitizer has its own malloc",
         "test_mpi_states.py::test_python*": "Python is not built with the sanitizer",
         "test_replay.py::test_a_node_writes_no_log_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_rankings_of_a_large_*": "sanitizers hold on to freed memory",
