@@ -252,6 +252,7 @@ Ranking experiment_top(const Experiment& experiment, const TopOptions& options) 
     all_steps.saved += steps.saved;
     all_steps.total_ns = add_times(all_steps.total_ns, steps.total_ns);
     result.uncharged_ns = add_times(result.uncharged_ns, one.uncharged_ns);
+    result.unexamined.merge(one.unexamined);
     result.unjudged_ops = std::max(result.unjudged_ops, one.unjudged_ops);
     if (!one.items.empty())
       shared_host = shared_host.value_or(one.shared_host) == one.shared_host ? one.shared_host : "";

@@ -175,7 +175,18 @@ std::string way_to_arrival(const std::vector<Link>& links, std::size_t index,
 }
 
 std::string no_cause(const Record& record) {
-  if (is_ordinary(record)) return "It was short and ordinary, so its path was not followed.";
+  if (record.unexamined) {
+    return is_row(record)
+               ? "It was not examined: larger losses took all the walks that lastin "
+                 "allows itself. It may have a cause."
+               : "It was not examined in full: a part of its path could not be followed. "
+                 "It may have a cause.";
+  }
+  if (is_ordinary(record)) {
+    return record.duration_ns < kMilli
+               ? "It was short and ordinary, so its path was not followed."
+               : "It was ordinary, and not among those whose paths were followed as a sample.";
+  }
   Nanos unjudged_ns = 0;
   for (const Link& link :
        record.chains.empty() ? std::span<const Link>() : record.chains[0].links) {
@@ -360,14 +371,15 @@ std::string cause_of_step(const Source& source, const Record& record) {
   const Nanos beyond_ns = beyond_usual_ns(record);
   const bool grew = is_slow(record) || !step.grown.empty();
   if (!record.cause && !record.usual_ns) return std::string(kUsualNotKnown);
-  if (!record.cause && !grew) return "Nothing in it took unusually long.";
-  if (!grew && record.cause->excess_ns() < record.duration_ns / 10 &&
+  if (!record.cause && !grew && !record.unexamined) return "Nothing in it took unusually long.";
+  if (!grew && record.cause && record.cause->excess_ns() < record.duration_ns / 10 &&
       beyond_ns < record.cause->excess_ns() / 2) {
     return fmt::format("Nothing made it slow. Its largest delay is {}.",
                        cause_text(Culprit::of(*record.cause), kRank));
   }
   std::string unexplained = fmt::format("Of the {} beyond the usual, {} is unexplained.",
                                         time_text(beyond_ns), time_text(unexplained_ns(record)));
+  if (record.unexamined) unexplained += " Some of its generations lost time and were not examined.";
   if (!record.cause) return unexplained;
   if (grew && record.cause->excess_ns() < beyond_ns / 10 &&
       unexplained_ns(record) > beyond_ns / 2) {
@@ -378,7 +390,8 @@ std::string cause_of_step(const Source& source, const Record& record) {
   if (record.cause->charged_to_node() && !step.waited_in.name().empty()) {
     text += fmt::format(" The others waited for it in {}.", call_text(step.waited_in));
   }
-  return grew && unexplained_ns(record) > beyond_ns / 10 ? text + " " + unexplained : text;
+  const bool has_rest = record.unexamined || (grew && unexplained_ns(record) > beyond_ns / 10);
+  return has_rest ? text + " " + unexplained : text;
 }
 
 Nanos excess_of(const Link& link) {

@@ -266,6 +266,8 @@ void GenerationJson::saved(Buffer& out, const Record& record) const {
     });
     append(out, "]");
   }
+  if (record.unexamined) append(out, R"(,"unexamined":true)");
+  if (record.stands_for > 1) number(out, R"(,"stands_for":)", record.stands_for);
   if (!record.call.name().empty()) text(out, R"(,"call":)", record.call.name());
   if (record.step) step(out, record);
   if (detail_ == Detail::with_chains) chains(out, record.chains);

@@ -65,28 +65,31 @@ CausesByColumn sum_causes(const Source& source, Span settled, const Grid& grid,
     sums.saved_shares[column] -=
         static_cast<double>(count) / static_cast<double>(grid.part(column).within(settled).size());
   };
-  const Sweep sweep{.level = grid.level(1),
-                    .walked_only = true,
-                    .saved =
-                        [&](const Record& record) {
-                          record.each_cause([&](const Cause& cause) {
-                            if (cause.charged_to_node())
-                              blame(cause.node, record.generation, cause.excess_ns());
-                          });
-                        },
-                    .dropped =
-                        [&](Span span, const std::string& /*reason*/) {
-                          for (auto i = grid.place(span.from); i <= grid.place(span.last()); ++i)
-                            drop(i, span.within(grid.part(i)).size());
-                        },
-                    .summary =
-                        [&](const Summary& summary) {
-                          for (const NodeTally& tally : summary.tallies.nodes) {
-                            blame(tally.node, summary.block.first(), tally.blame.excess_ns);
-                          }
-                          for (const Cell& cell : summary.cells)
-                            drop(grid.place(summary.block.first()), cell.dropped);
-                        }};
+  const Sweep sweep{
+      .level = grid.level(1),
+      .walked_only = true,
+      .saved =
+          [&](const Record& record) {
+            record.each_cause([&](const Cause& cause) {
+              if (cause.charged_to_node())
+                blame(cause.node, record.generation,
+                      multiple_ns(cause.excess_ns(),
+                                  std::min<std::uint64_t>(record.stands_for, settled.size())));
+            });
+          },
+      .dropped =
+          [&](Span span, const std::string& /*reason*/) {
+            for (auto i = grid.place(span.from); i <= grid.place(span.last()); ++i)
+              drop(i, span.within(grid.part(i)).size());
+          },
+      .summary =
+          [&](const Summary& summary) {
+            for (const NodeTally& tally : summary.tallies.nodes) {
+              blame(tally.node, summary.block.first(), tally.blame.excess_ns);
+            }
+            for (const Cell& cell : summary.cells)
+              drop(grid.place(summary.block.first()), cell.dropped);
+          }};
   sweep.run(source, settled);
   return sums;
 }

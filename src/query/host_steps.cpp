@@ -19,7 +19,9 @@ class HostSteps {
                       .saved =
                           [&](const Record& record) {
                             record.each_cause([&](const Cause& cause) {
-                              if (cause.charged_to_node()) add(cause.node, record.generation);
+                              if (cause.charged_to_node())
+                                add(cause.node, record.generation,
+                                    std::min<std::uint64_t>(record.stands_for, span.size()));
                             });
                           },
                       .summary =
@@ -34,10 +36,10 @@ class HostSteps {
 
  private:
   // Generations come in order.
-  void add(NodeId node, Generation generation) {
+  void add(NodeId node, Generation generation, std::uint64_t times = 1) {
     const std::string_view host = source_.host_of(node);
     const auto [latest, first] = latest_.try_emplace(host, generation);
-    if (first || std::exchange(latest->second, generation) != generation) ++steps[host];
+    if (first || std::exchange(latest->second, generation) != generation) steps[host] += times;
   }
 
   // False if two of its nodes share a host.

@@ -45,7 +45,8 @@ void GenerationText::saved(Buffer& out, const Record& record) const {
                   (record.other_causes.empty()
                        ? ""
                        : fmt::format(", and {} more", record.other_causes.size()))
-            : "-");
+      : record.unexamined ? "not examined"
+                          : "-");
   if (detail_ == Detail::without_chains) return;
   for (std::size_t chain = 0; chain < record.chains.size(); ++chain) {
     append(out, chain_text(record, chain, Links::all, node_word_));

@@ -106,7 +106,7 @@ SpanSums sum_span(const Source& source, Span settled, Detail detail, SummaryPart
                     .saved =
                         [&](const Record& record) {
                           sum.steps.add(record);
-                          sum.tallies.add(record);
+                          sum.tallies.add(record, settled.size());
                         },
                     .dropped = [&](Span span, const auto&) { sum.steps.dropped += span.size(); },
                     .summary =

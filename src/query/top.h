@@ -34,17 +34,21 @@ struct Ranking : Listing<Json> {
   // By node, for one barrier: when it had its standing_ns and drift_ns, in proportion.
   std::map<NodeId, std::vector<Spell>> spells;
   std::size_t unjudged_ops = 0;  // See Standing.
+  Unexamined unexamined;         // Of the barrier on which they lost most. Not by step.
   std::string pace;              // Of a coupled job, and not by step: see coupling.h.
   std::string shared_host;       // By link: the one that is at fault in nearly all, if any.
 };
 
-// {rows, doubt, uncharged_ns}, and where they apply pace, shared_host and unjudged_ops.
+// {rows, doubt, uncharged_ns}, and where they apply pace, shared_host, unjudged_ops and
+// unexamined: {generations, beyond_ns}.
 inline Json ranking_json(const Ranking& ranking) {
   Json answer = rows_json(ranking);
   answer["uncharged_ns"] = ranking.uncharged_ns;
   if (!ranking.pace.empty()) answer["pace"] = ranking.pace;
   if (!ranking.shared_host.empty()) answer["shared_host"] = ranking.shared_host;
   if (ranking.unjudged_ops > 0) answer["unjudged_ops"] = ranking.unjudged_ops;
+  if (const auto [generations, beyond_ns] = ranking.unexamined; generations > 0)
+    answer["unexamined"] = {{"generations", generations}, {"beyond_ns", beyond_ns}};
   return answer;
 }
 

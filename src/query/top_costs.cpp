@@ -228,12 +228,12 @@ std::map<Who, CausedRuns> caused_runs(const BarrierSums& steps, By by) {
       const Who who =
           by == By::op ? who_is(cause.kind, cause.op) : who_is(*steps.source, cause.node, by);
       auto& [first, runs] = worst.try_emplace(who, &cause, 0).first->second;
-      all[who].excess_ns += static_cast<double>(cause.excess_ns());
+      all[who].excess_ns += record.stands_for * static_cast<double>(cause.excess_ns());
       if (cause.kind == first->kind && cause.op == first->op) runs += cause.runs;
     });
     for (const auto& [who, op] : worst) {
-      all[who].runs += op.second;
-      all[who].steps += std::min(op.second, steps_in_one);
+      all[who].runs += record.stands_for * op.second;
+      all[who].steps += record.stands_for * std::min(op.second, steps_in_one);
     }
   };
   for (const ExactStretch& stretch : exact_stretches(*steps.source, steps.span)) {
@@ -249,6 +249,7 @@ std::map<Who, CausedRuns> caused_runs(const BarrierSums& steps, By by) {
 struct FurtherCharges {
   std::map<Who, std::vector<Charge>> charged;
   Nanos uncharged_ns = 0;  // How much of them is charged to no node, and in no step's causes.
+  Unexamined unexamined;
 };
 
 // A step's causes are what set it apart from the usual step. So they leave out a delay that is in
@@ -300,7 +301,8 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
     more_ns += std::max<Nanos>(of_kind_ns, 0);
   }
   return {std::move(charged),
-          std::llround(kept * static_cast<double>(more_ns + std::max<Nanos>(rest_ns, 0)))};
+          std::llround(kept * static_cast<double>(more_ns + std::max<Nanos>(rest_ns, 0))),
+          sum.tallies.unexamined};
 }
 
 FurtherCharges more_runs(const BarrierSums& steps, std::vector<StandingExcess> excesses, By by) {
@@ -477,6 +479,37 @@ struct Caused {
   }
 };
 
+void note_unexamined(Ranking& result, const Unexamined& more) {
+  const auto weight = [](const Unexamined& one) {
+    return std::pair(one.beyond_ns, one.generations);
+  };
+  if (weight(more) > weight(result.unexamined)) result.unexamined = more;
+}
+
+// Barriers draw their samples apart, so it cannot be told which of the delays that those stand for
+// are the same. Each culprit has at least what any one barrier's sum comes to.
+void add_what_samples_stand_for(std::span<Caused> charged_once, std::span<const Caused> summed) {
+  for (std::size_t i = 0; i < summed.size(); ++i) {
+    Nanos uncharged_ns = 0;
+    for (const Caused& one : charged_once) uncharged_ns = add_times(uncharged_ns, one.uncharged_ns);
+    charged_once[i].uncharged_ns += std::max<Nanos>(summed[i].uncharged_ns - uncharged_ns, 0);
+    for (const auto& [who, blame] : summed[i].blames) {
+      Blame known;
+      for (const Caused& one : charged_once) {
+        if (const auto found = one.blames.find(who); found != one.blames.end())
+          known.merge(found->second);
+      }
+      if (blame.excess_ns <= known.excess_ns) continue;
+      Blame& own = charged_once[i].blames[who];
+      Blame more = blame;
+      more.excess_ns = own.excess_ns + (blame.excess_ns - known.excess_ns);
+      more.steps =
+          std::max<std::uint64_t>(own.steps + blame.steps - std::min(known.steps, blame.steps), 1);
+      own = std::move(more);
+    }
+  }
+}
+
 // The costs of the causes alone. Fills in `barriers`, and the doubt and uncharged time of `result`.
 std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOptions& options,
                                     std::vector<BarrierSums>& barriers, Ranking& result) {
@@ -485,6 +518,7 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
   const std::vector<Window> windows = resolve_all(sources, options.range);
   const std::size_t main = main_barrier(windows);
   std::vector<Caused> caused(sources.size());
+  std::vector<Caused> of_samples(sources.size());
   bool others_have_causes = false;
   for (std::size_t i = 0; i < sources.size(); ++i) {
     const Source& source = sources[i];
@@ -492,6 +526,9 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
     if (result.doubt.empty()) result.doubt = windows[i].doubt;
     const SpanSums sum = sum_span(source, span, Detail::without_chains);
     barriers.push_back({&source, span, sum.steps});
+    if (!source.log.holds_steps()) note_unexamined(result, sum.tallies.unexamined);
+    if (sum.tallies.has_estimates && sources.size() > 1)
+      of_samples[i] = {blames(source, span, sum.tallies, options.by), uncharged_ns(sum.tallies)};
     if (i == main) {
       caused[i] = {blames(source, span, sum.tallies, options.by), uncharged_ns(sum.tallies)};
     } else if (!others_have_causes) {
@@ -505,6 +542,7 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
                 [&](std::size_t i, Generation at, std::span<const Culprit> culprits) {
                   caused[i].add(sources[i], at, culprits, options.by);
                 });
+    add_what_samples_stand_for(caused, of_samples);
   }
   for (std::size_t i = 0; i < sources.size(); ++i) {
     result.uncharged_ns = add_times(result.uncharged_ns, caused[i].uncharged_ns);
@@ -561,6 +599,7 @@ std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& 
   result.unjudged_ops = of_nodes.unjudged_ops.size();
   for (FurtherCharges& more : further) {
     result.uncharged_ns = add_times(result.uncharged_ns, more.uncharged_ns);
+    note_unexamined(result, more.unexamined);
     for (auto& [who, charges] : more.charged)
       std::ranges::move(charges, std::back_inserter(charged[who]));
   }

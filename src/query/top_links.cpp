@@ -40,7 +40,8 @@ struct LinkKey {
 };
 using LinkCosts = std::map<LinkKey, LinkCost>;
 
-void add_delay(const Source& source, const Delay& delay, bool by_rank, LinkCosts& costs) {
+void add_delay(const Source& source, const Delay& delay, bool by_rank, LinkCosts& costs,
+               std::uint64_t times = 1) {
   const auto& [at, culprit, peer, op_id] = delay;
   if (culprit.kind != CauseKind::message || culprit.excess_ns <= 0) return;
   const std::string_view near = source.host_of(culprit.node);
@@ -49,15 +50,18 @@ void add_delay(const Source& source, const Delay& delay, bool by_rank, LinkCosts
   LinkCost& cost = costs[{{std::min(near, far), std::max(near, far)},
                           by_rank ? std::optional(culprit.node) : std::nullopt}];
   const bool counted = cost.blame.steps > 0 && cost.blame.last == at;
-  cost.blame.merge({1, culprit.excess_ns, culprit, at, at, at});
-  cost.blame.steps -= counted ? 1 : 0;
+  const Nanos excess_ns = multiple_ns(culprit.excess_ns, times);
+  cost.blame.merge({times, excess_ns, culprit, at, at, at});
+  cost.blame.steps -= counted ? times : 0;
   Nanos& charged_ns = cost.charged_ns.at(near < far ? 0 : 1);
-  if (culprit.scope == CauseScope::node) charged_ns = add_times(charged_ns, culprit.excess_ns);
+  if (culprit.scope == CauseScope::node) charged_ns = add_times(charged_ns, excess_ns);
 }
 
-void add_record(const Source& source, const Record& record, bool by_rank, LinkCosts& costs) {
+void add_record(const Source& source, const Record& record, std::uint64_t among, bool by_rank,
+                LinkCosts& costs) {
   record.each_cause([&](const Cause& cause) {
-    add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, by_rank, costs);
+    add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, by_rank, costs,
+              std::min<std::uint64_t>(record.stands_for, among));
   });
 }
 
@@ -74,7 +78,9 @@ bool lists_all_messages(const Summary& summary) {
 }
 
 void sum_links(const Source& source, Span span, int level, bool by_rank, LinkCosts& costs) {
-  const auto of_record = [&](const Record& record) { add_record(source, record, by_rank, costs); };
+  const auto of_record = [&](const Record& record) {
+    add_record(source, record, span.size(), by_rank, costs);
+  };
   const auto of_summary = [&](const Summary& summary) {
     if (!lists_all_messages(summary))
       return sum_links(source, span_of(summary.block), summary.block.level - 1, by_rank, costs);
@@ -97,7 +103,7 @@ LinkCosts links_in(const ExactStretch& stretch, bool by_rank) {
     return costs;
   };
   LinkCosts all;
-  for (const GenerationPart& part : stretch.parts) add_record(source, part.record, by_rank, all);
+  for (const GenerationPart& part : stretch.parts) add_record(source, part.record, 1, by_rank, all);
   for (const LinkCosts& part : sums_of_parts(stretch.whole, sum)) {
     for (const auto& [key, cost] : part) all[key].add(cost);
   }

@@ -88,6 +88,13 @@ std::string unjudged_text(std::size_t ops) {
       count_text(ops, "op"));
 }
 
+std::string unexamined_text(const Unexamined& unexamined) {
+  if (unexamined.generations == 0) return "";
+  return fmt::format(
+      "Not examined: {}, with {} beyond the usual. A sample of their like stands in.\n",
+      count_text(unexamined.generations, "generation"), time_text(unexamined.beyond_ns));
+}
+
 }  // namespace
 
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word) {
@@ -102,6 +109,7 @@ std::string top_text(const Ranking& ranking, By by, std::string_view node_word) 
                         time_text(ranking.uncharged_ns), node_word);
   const std::string hidden =
       hidden_leader_text(ranking.hidden_leader, node_word) + unjudged_text(ranking.unjudged_ops) +
+      unexamined_text(ranking.unexamined) +
       (ranking.pace.empty() ? "" : printable("In this job, " + ranking.pace) + ".\n");
   if (rows.empty())
     return (uncharged.empty() ? "No saved step has a cause.\n" : uncharged) + hidden;

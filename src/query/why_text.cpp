@@ -99,15 +99,15 @@ std::string chain_text(const Record& record, std::size_t chain, Links links,
                       waits_ns > hidden_ns / 10 ? ", and waited " + time_text(waits_ns) : ""));
     }
     const Link& link = path.links[index];
-    const bool timed = link.duration_ns != 0 || !is_ordinary(record);
+    const bool timed = link.duration_ns != 0 || !is_row(record);
     // Long marks get a line of their own, since a cell that does not fit would lose its start.
     const std::string mark = marks(link, chain == 0 ? role_of(record, index) : "", node_word);
     const bool below = mark.size() > (long_names ? 0 : kMarkColumns);
     table.row({std::to_string(raw(link.node)), std::string(link.op.name()),
                timed ? time_text(link.duration_ns) : "?",
                link.typical_ns ? time_text(*link.typical_ns) : "?",
-               is_ordinary(record) ? "?" : time_text(link.wait_ns),
-               released_by(path, index, node_word), below ? "" : mark});
+               is_row(record) ? "?" : time_text(link.wait_ns), released_by(path, index, node_word),
+               below ? "" : mark});
     if (below) table.remark("      " + (mark.starts_with("<-") ? "^" + mark.substr(2) : mark));
     next = index + 1;
   }

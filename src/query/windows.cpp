@@ -308,7 +308,7 @@ void CriticalPath::add_window(const GenerationPart& part, std::span<const Piece>
 void CriticalPath::add_sums(const GenerationPart& part) {
   const Record& record = part.record;
   Tallies tallies;
-  tallies.add(record);
+  tallies.add(record, 1);
   if (part.counts) {
     of_parts_.steps.add(record);
   } else {
@@ -362,6 +362,11 @@ void CriticalPath::read_records(Span span, const PathShares& like) {
   const Sweep sweep{
       .level = kEntriesOnly, .detail = Detail::with_chains, .saved = [&](const Record& record) {
         folded_ns += static_cast<double>(window.shares().add_chain(record, mpi_kind));
+        if (record.stands_for > 1 && record.cause) {
+          PathShares own;
+          own.add_chain(record, mpi_kind);
+          window.leave_out_like_causes(record, own);
+        }
         window.count(record.generation, record.triggered_ns, record.duration_ns);
         open = !window.full();
         if (!open) end_window();

@@ -8,7 +8,7 @@
 //
 // Version 1 has no ordinary rows nor their number, and less about a cause. Version 3 adds links'
 // activities and causes' sampled parts, and is used only for batches that have one. Version 4
-// likewise adds their files.
+// likewise adds their files, and version 5 what samples stand for and what was not examined.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -84,6 +84,7 @@ class RecordCoder {
         format_1_(version == 1),
         with_activities_(version >= 3),
         with_files_(version >= 4),
+        with_samples_(version >= 5),
         with_calls_(with_calls) {
     histories_.reserve(8);
   }
@@ -123,6 +124,7 @@ class RecordCoder {
       op.typical_ns = *one.op_typical_ns;
     }
     if (code_.present(one.usual_ns)) code_.near(*one.usual_ns, op.typical_ns, usual_);
+    if (with_samples_) code_.choice(one.unexamined, true);
     if (!with_calls_) return;
     call(one.call);
     if (!code_.flag(!one.steps_of.name().empty())) return;
@@ -169,6 +171,12 @@ class RecordCoder {
     if (code_.present(record.waited_on)) waited_on(*record.waited_on);
     if (code_.present(record.cause)) cause(*record.cause);
     if (format_1_) return;
+    if (with_samples_) {
+      code_.choice(record.unexamined, true);
+      code_.likely(record.stands_for, 1, stands_for_);
+      if (record.stands_for == 0) throw Malformed("a record stands for no generation");
+      if (record.stands_for > 1) code_.choice(record.among_ordinary, true);
+    }
     if (with_calls_) call(record.call);
     if (with_calls_ && code_.present(record.step)) step(*record.step);
     if (!code_.flag(!record.other_causes.empty())) return;
@@ -338,6 +346,7 @@ class RecordCoder {
   bool format_1_;
   bool with_activities_;
   bool with_files_;
+  bool with_samples_;
   bool with_calls_;
   Generation first_{};
   std::uint32_t at_ = 0;  // The record's row.
@@ -352,7 +361,7 @@ class RecordCoder {
 
   Width usual_{20}, step_{18}, trigger_{42}, error_{12}, margin_{16}, ready_{18}, held_{14};
   Width typical_{22}, excess_{22}, counter_{12}, chain_count_{1}, link_count_{2}, back_{1}, rare_;
-  Width skip_{7};
+  Width skip_{7}, stands_for_{5};
   std::array<Width, raw(DelayedBy::folded) + 1> waits_{{{12}, {15}, {12}, {12}, {17}, {12}, {12}}};
 };
 
@@ -365,6 +374,7 @@ bool has_calls(const RecordColumns& columns) {
 
 // The oldest that can hold it.
 std::uint8_t version_for(const Record& record) {
+  if (record.stands_for != 1 || record.unexamined) return 5;
   bool activities = false;
   bool files = false;
   record.each_cause([&](const Cause& cause) {
@@ -385,7 +395,7 @@ std::uint8_t version_for(const Record& record) {
 
 std::string encode_columns(const RecordColumns& columns) {
   ByteWriter out;
-  std::uint8_t version = 2;
+  std::uint8_t version = std::ranges::any_of(columns.places, &Place::unexamined) ? 5 : 2;
   for (const Record& record : columns.walked) version = std::max(version, version_for(record));
   out.u8(version);
   out.id(columns.first);

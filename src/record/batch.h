@@ -12,7 +12,7 @@
 namespace lastin {
 
 // The first byte of a batch is at most this. Earlier versions are still decoded.
-inline constexpr std::uint8_t kBatchVersion = 4;
+inline constexpr std::uint8_t kBatchVersion = 5;
 inline constexpr std::size_t kMaxBatchRecords = 65'536;
 
 // Takes what a BatchBuilder holds. An ordinary row takes about 3 bytes, a walked record 20 and a

@@ -24,6 +24,7 @@ void fill_from_row(Record& record, const RecordColumns& columns, std::size_t row
   record.triggered_ns = columns.triggered_ns[row];
   record.duration_ns = columns.duration_ns(row);
   record.usual_ns = place.usual_ns;
+  record.unexamined = place.unexamined;
   record.ready_last = columns.ready_last[row];
   record.error_ns = columns.error_ns[row];
   record.margin_ns = columns.margin_ns[row];

@@ -20,6 +20,7 @@ struct Place {
   Label call;                          // As in Record.
   Label steps_of;                      // If the rows are steps, Step::barrier,
   Nanos jitter_limit_ns = 0;           // and Step::jitter_limit_ns.
+  bool unexamined = false;             // As in Record.
   bool operator==(const Place&) const = default;
 };
 
@@ -98,13 +99,18 @@ struct RecordColumns {
   bool operator==(const RecordColumns&) const = default;
 };
 
-// Whether the record was made from an ordinary row, so that its path was not followed.
-inline bool is_ordinary(const Record& record) {
+// Whether the record was made from a row, so that its path was not followed.
+inline bool is_row(const Record& record) {
   if (record.cause || record.format_1 || record.chains.size() != 1) return false;
   const Chain& chain = record.chains[0];
   return chain.fold && chain.fold->links == 0 && chain.links.size() == 1 &&
          chain.links[0].op_id == OpId{};
 }
+
+// A generation that lastin could not look into never reads as ordinary: it has its cause, or is
+// `unexamined`, or is dropped. So a recorder leaves that flag off a row only if it has judged the
+// generation on evidence. Lack of time, room or budget is none.
+inline bool is_ordinary(const Record& record) { return is_row(record) && !record.unexamined; }
 
 // Down, so by 6% at most, to a time that is stored in one byte or less. `time_ns` is not negative.
 constexpr Nanos round_to_5_bits(Nanos time_ns) {

@@ -175,6 +175,13 @@ struct Record {
   // is that of the call at which steps begin, and empty if the program marks them.
   Label call;
   std::optional<Step> step;
+  // Where only a sample is walked, this one was drawn with a chance of one in so many. Its causes
+  // count as often in sums over generations.
+  std::uint32_t stands_for = 1;
+  bool among_ordinary = false;  // If it stands for others, they are ordinary and not `unexamined`.
+  // There was reason to look for a cause, or no means to tell, and lastin could not look. Of a
+  // step, that holds for much of what it lost. See is_ordinary() in columns.h.
+  bool unexamined = false;
   // Read from a store of format 1, which knew one cause, and nothing of it from `op_id` on.
   bool format_1 = false;
 

@@ -112,7 +112,9 @@ std::optional<Generation> EarlyBegin::take(const StepBuilder::Asked& asked, cons
   if (began) {
     // The first may hold the set-up.
     const bool tells = !after_seldom_ && turn_ > 0;
-    work_ns_.push_back(tells ? std::optional(own_work_ns(asked)) : std::nullopt);
+    // Only a chain tells a component's own work, and long generations may be sampled.
+    if (has_all_ranks_ || asked.walked != nullptr || asked.end_ns - asked.start_ns < kMilli)
+      work_ns_.push_back(tells ? std::optional(own_work_ns(asked)) : std::nullopt);
     if (work_ns_.size() > kTurnsOfUsualWork) work_ns_.pop_front();
     ++turn_;
   }

@@ -462,7 +462,7 @@ class CallHistory::Search {
     for (std::size_t i = 1; i < std::min(site.at.size(), 4 * kMostRuns); ++i)
       gaps_ns.push_back(gap_ns(i));
     const Nanos iteration_ns = median_of(std::exchange(gaps_ns, {}));
-    // Only generations of a millisecond are sure to have been walked, and so to tell of faults.
+    // Only generations of a millisecond are sure to have their details, and to tell of faults.
     const Nanos long_ns = std::max(times * iteration_ns, kMilli);
     std::vector<std::size_t> lengths;
     std::size_t begun = 0;
@@ -652,23 +652,41 @@ inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& detail
   ends_ns_.push_back(end_ns);
 }
 
+// Its path is taken to be like that of the last which was walked, if that was about as long.
+void CallHistory::add_unsampled(CallSite& site, Nanos end_ns, Nanos duration_ns) {
+  Details details{duration_ns};
+  const Details& like = latest_long_[&site];
+  if (like.duration_ns < 2 * duration_ns && duration_ns < 2 * like.duration_ns)
+    details = {duration_ns, like.links, 0, std::min(like.others_ns, duration_ns)};
+  details_.emplace_hint(details_.end(), count_, details);
+  add(site, end_ns, details);
+}
+
 void CallHistory::add(const RecordColumns& columns, std::size_t begin, std::size_t end) {
   if (count_ == 0) from_first_ = raw(columns.first + begin) == 0;
   if (std::exchange(next_, columns.first + end) != columns.first + begin && count_ > 0)
     gaps_.push_back(count_);
   std::vector<CallSite*> by_place;
   for (const Place& place : columns.places) by_place.push_back(&site_of(place.call));
+  is_sampled_ = is_sampled_ || std::ranges::any_of(columns.walked, &Record::among_ordinary);
   columns.visit(
       begin, end,
       [&](std::size_t row, std::size_t stop) {
         for (; row < stop; ++row) {
+          if (is_sampled_ && columns.duration_ns(row) >= kMilli) {
+            add_unsampled(*by_place[columns.place[row]], columns.triggered_ns[row],
+                          columns.duration_ns(row));
+            continue;
+          }
           add(*by_place[columns.place[row]], columns.triggered_ns[row], {columns.duration_ns(row)});
         }
       },
       [&](const Record& record) {
-        add(site_of(record.call), record.triggered_ns,
-            {record.duration_ns, links_of(record), faults_of(record),
-             time_on_others_ns(record, members_)});
+        CallSite& site = site_of(record.call);
+        const Details details{record.duration_ns, links_of(record), faults_of(record),
+                              time_on_others_ns(record, members_)};
+        add(site, record.triggered_ns, details);
+        if (details.duration_ns - details.faults_ns >= kMilli) latest_long_[&site] = details;
       });
 }
 

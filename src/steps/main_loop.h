@@ -103,6 +103,7 @@ class CallHistory {
   [[nodiscard]] bool may_begin_elsewhere(const MainLoop& loop) const;
   CallSite& site_of(const Label& call);
   void add(CallSite& site, Nanos end_ns, const Details& details);
+  void add_unsampled(CallSite& site, Nanos end_ns, Nanos duration_ns);
 
   NodeSet members_;
   std::map<std::string_view, CallSite> sites_;
@@ -112,8 +113,10 @@ class CallHistory {
   Generation next_{};
   std::vector<std::uint32_t> gaps_;  // The generations that follow dropped ones.
   bool from_first_ = false;          // It begins with the barrier's generation 0.
-  // Of those that have links, or do not begin where the one before ended.
+  // Of those that have links, are long, or do not begin where the one before ended.
   std::map<std::uint32_t, Details> details_;
+  bool is_sampled_ = false;  // Long generations too may not have been walked.
+  std::map<const CallSite*, Details> latest_long_;  // Of those that were.
 };
 
 }  // namespace lastin

@@ -39,6 +39,19 @@ bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos
          10 * (std::min(to_ns, *end_ns) - std::max(from_ns, *end_ns - length_ns)) < length_ns;
 }
 
+// It stays far from overflowing, whatever a damaged record holds.
+Nanos add_multiple_ns(Nanos sum_ns, Nanos time_ns, std::uint64_t times) {
+  return static_cast<Nanos>(std::clamp(
+      static_cast<double>(sum_ns) + static_cast<double>(time_ns) * static_cast<double>(times), 0.0,
+      0x1p56));
+}
+
+// Of a record, or a row at that place.
+std::optional<Nanos> unexamined_ns(const auto& of, Nanos duration_ns) {
+  if (!of.unexamined) return std::nullopt;
+  return std::max<Nanos>(duration_ns - of.usual_ns.value_or(0), 0);
+}
+
 }  // namespace
 
 Nanos faults_of(const Record& record) {
@@ -168,12 +181,35 @@ StepLeg& StepBuilder::leg_of(const Piece& piece) {
   std::vector<Site::Leg>& known = sites_[piece.site].legs;
   const auto found = std::ranges::find(known, last_site_, &Site::Leg::after);
   Site::Leg& leg =
-      found != known.end() ? *found : known.emplace_back(Site::Leg{last_site_, legs_known_++});
+      found != known.end() ? *found : known.emplace_back(Site::Leg{last_site_, samples_.size()});
+  if (leg.number == samples_.size()) samples_.emplace_back();
   if (leg.index >= legs_.size() || legs_[leg.index].number != leg.number) {
     leg.index = legs_.size();
     legs_.push_back({leg.number, piece.site, piece.generation});
+    legs_.back().sample = samples_[leg.number];
   }
   return legs_[leg.index];
+}
+
+void StepBuilder::add_sample(StepLeg& leg, const Record& record) {
+  if (record.among_ordinary && !record.chains.empty())
+    leg.sample = samples_[leg.number] = std::make_shared<const Record>(record);
+  const std::uint64_t others = record.stands_for - 1;
+  StepLeg::Unwalked& among = record.among_ordinary ? leg.ordinary : leg.unexamined;
+  among.stood_for += others;
+  record.each_cause([&](const Cause& cause) {
+    auto like = std::ranges::find_if(
+        among.causes, [&](const auto& one) { return same_culprit(one.first, cause); });
+    if (like == among.causes.end()) {
+      like = among.causes.insert(like, {cause, 0});
+      like->first.duration_ns = like->first.typical_ns = like->first.runs = 0;
+    }
+    auto& [sum, samples] = *like;
+    sum.duration_ns = add_multiple_ns(sum.duration_ns, cause.duration_ns, others);
+    sum.typical_ns = add_multiple_ns(sum.typical_ns, cause.typical_ns, others);
+    sum.runs += static_cast<std::uint32_t>(others * cause.runs);
+    ++samples;
+  });
 }
 
 void StepBuilder::add_piece(const Piece& piece) {
@@ -192,6 +228,8 @@ void StepBuilder::add_piece(const Piece& piece) {
   ++leg.runs;
   leg.duration_ns += duration_ns;
   leg.op_ns += op_ns;
+  leg.unexamined_ns += std::min(piece.unexamined_ns.value_or(0), duration_ns);
+  if (piece.walked == nullptr) ++(piece.unexamined_ns ? leg.unexamined : leg.ordinary).runs;
   if (!leg.op.is_copy_of(*piece.op)) leg.op = *piece.op;
   if (usual_.part(piece.site).runs == 0) {
     StepJudge::add_seldom(leg, duration_ns, piece.ready_last,
@@ -199,6 +237,8 @@ void StepBuilder::add_piece(const Piece& piece) {
                           piece.walked);
   }
   if (const Record* record = piece.walked) {
+    ++leg.walked_runs;
+    if (record->stands_for > 1) add_sample(leg, *record);
     const bool longest = duration_ns > leg.longest_ns;
     if (longest) {
       leg.longest = std::make_shared<const Record>(*record);
@@ -246,7 +286,8 @@ void StepBuilder::add(const RecordColumns& columns, std::size_t begin, std::size
     add_generation({sites[columns.place[row]], columns.first + row, columns.start_ns(row),
                     columns.triggered_ns[row], &place.op, place.op_typical_ns,
                     columns.known_op_ns(row), columns.ready_last[row], columns.margin_ns[row],
-                    columns.error_ns[row], ties_of(row)});
+                    columns.error_ns[row], ties_of(row), nullptr,
+                    unexamined_ns(place, columns.duration_ns(row))});
   };
   constexpr std::size_t kRowsAtOnce = 256;
   for (; begin < end && !(enough && enough()); begin += kRowsAtOnce) {
@@ -268,7 +309,7 @@ void StepBuilder::add_walked(const Record& record) {
   add_generation({site_of(record.call), record.generation, record.triggered_ns - record.duration_ns,
                   record.triggered_ns, &arrival.op, arrival.typical_ns, arrival.duration_ns,
                   record.ready_last, record.margin_ns.value_or(kNoTime), record.error_ns,
-                  record.ties.ranges(), &record});
+                  record.ties.ranges(), &record, unexamined_ns(record, record.duration_ns)});
 }
 
 void StepBuilder::doubt(std::string_view clause) {
@@ -402,10 +443,13 @@ void StepBuilder::close_step() {
   if (output_) {
     add_row(*open_);
     const auto longest = std::ranges::find(legs_, longest_.leg, &StepLeg::number);
-    usual_work_.learn(longest != legs_.end() ? longest->longest : nullptr);
+    usual_work_.learn(longest == legs_.end() ? nullptr
+                      : longest->longest     ? longest->longest
+                                             : longest->sample);
     const bool grew = StepJudge::grew(duration_ns, usual_.duration_ns().value_or(duration_ns));
     const auto tells_more = [&](const StepLeg& leg) {
-      return !leg.causes.empty() || leg.longest_ns >= kMilli;
+      return !leg.causes.empty() || leg.longest_ns >= kMilli ||
+             leg.unexamined_ns >= kLeastStepExcessNs;
     };
     if (grew || std::ranges::any_of(legs_, tells_more)) add_record(grew);
   }
@@ -478,6 +522,7 @@ void StepBuilder::add_record(bool grew) {
   const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;
   std::erase_if(causes, [&](const CauseSum& one) { return one.cause.excess_ns() < least_ns; });
   set_causes(record, causes);
+  record.unexamined = verdict.unexamined;
   // The chain is that of the leg with the worst cause, or else of the longest generation.
   const auto longest = std::ranges::find(legs_, longest_.leg, &StepLeg::number);
   const StepLeg* lead =

@@ -104,6 +104,7 @@ class StepBuilder {
     Nanos error_ns = 0;
     std::span<const NodeSet::Range> ties;
     const Record* walked = nullptr;
+    std::optional<Nanos> unexamined_ns;  // As in StepLeg, if it is such a one.
   };
   // What a step's row takes from its longest generation.
   struct Longest {
@@ -152,6 +153,7 @@ class StepBuilder {
   void begin_step(Generation number, const Piece& first);
   StepLeg& leg_of(const Piece& piece);
   void add_piece(const Piece& piece);
+  void add_sample(StepLeg& leg, const Record& record);
   [[nodiscard]] bool has_call_of_loop() const;
   [[nodiscard]] bool lacks_its_work(const End& end) const;
   [[nodiscard]] bool is_last_turn_a_step(const End& next, bool alone);
@@ -187,7 +189,7 @@ class StepBuilder {
   std::deque<LastCall> last_calls_;  // and of the steps just before it.
   std::vector<StepPhase> phases_;
   std::vector<StepLeg> legs_;
-  std::size_t legs_known_ = 0;
+  std::vector<std::shared_ptr<const Record>> samples_;  // StepLeg::sample, by its number.
   std::size_t last_site_ = 0;
   bool splits_ = false;  // Steps end inside generations.
   Longest longest_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <map>
 #include <utility>
@@ -256,6 +257,33 @@ Nanos usual_part_ns(const StepLeg& leg, const Cause& cause, const UsualStep& usu
       std::ranges::any_of(leg.longest->chains.front().links, is_regular))
     return as_cause_ns;
   return 2 * as_run_ns > cause.excess_ns() ? std::max(as_run_ns, as_cause_ns) : as_cause_ns;
+}
+
+// Where a leg is only sampled, a culprit that several samples agree on has its part of the other
+// generations too, as far as the leg has lost more than is explained.
+void add_like_causes(std::vector<CauseSum>& causes, const StepLeg& leg, const UsualStep& usual,
+                     Nanos lost_ns) {
+  constexpr std::uint64_t kLeastSamples = 2;
+  const Nanos room_ns = lost_ns - sum_of_excess_ns(causes);
+  std::vector<CauseSum> more;
+  for (const StepLeg::Unwalked* some : {&leg.ordinary, &leg.unexamined}) {
+    for (auto [cause, samples] : some->causes) {
+      if (samples < kLeastSamples) continue;
+      // How many there were is known, and not only by the samples.
+      const double scale = static_cast<double>(some->runs) / static_cast<double>(some->stood_for);
+      for (Nanos* time_ns : {&cause.duration_ns, &cause.typical_ns})
+        *time_ns = static_cast<Nanos>(std::min(scale * static_cast<double>(*time_ns), 0x1p56));
+      cause.runs = static_cast<std::uint32_t>(std::min(std::round(scale * cause.runs), 0x1p31));
+      lower_excess(cause, cause.excess_ns() -
+                              usual.excess_in_one_ns(leg, cause) * static_cast<Nanos>(some->runs));
+      // Its worst run is among those that were walked.
+      more.push_back({.cause = std::move(cause), .worst_ns = 0});
+    }
+  }
+  if (more.empty()) return;
+  std::vector<CauseSum>* const list = &more;
+  fit_causes({&list, 1}, room_ns);
+  for (CauseSum& one : more) add_cause(causes, std::move(one));
 }
 
 // A run across a mark may hold one delay from each side of it, and each step has lost only its own.
@@ -575,6 +603,7 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
     const Nanos lost_ns = held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns);
     if (leg.longest && leg.longest->duration_ns - leg.longest_ns >= kLeastStepExcessNs)
       keep_own_side(held.causes, lost_ns);
+    add_like_causes(held.causes, leg, step.usual, lost_ns);
     fit_causes({&lists.emplace_back(&held.causes), 1}, lost_ns);
     by_site[leg.site].legs.push_back(&held);
   }
@@ -615,6 +644,13 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
     }
   }
   rank_causes(verdict.causes);
+  Nanos unexamined_ns = 0;
+  for (const Held& held : legs) {
+    unexamined_ns += std::clamp<Nanos>(held.excess_ns() - sum_of_excess_ns(held.causes), 0,
+                                       held.leg->unexamined_ns);
+  }
+  verdict.unexamined =
+      unexamined_ns > std::max(excess_ns / kLeastRemainderPart, kLeastStepExcessNs);
   return verdict;
 }
 

@@ -22,6 +22,7 @@ class StepJudge {
   struct Verdict {
     std::vector<CauseSum> causes;   // Worst first. They add up to no more than the step lost.
     const StepLeg* lead = nullptr;  // Has the worst. Links are into its longest generation's chain.
+    bool unexamined = false;        // As in Record.
   };
 
   static Verdict judge(const Facts& step);

@@ -36,6 +36,11 @@ std::uint64_t culprit_key(const StepLeg& leg, const Cause& cause) {
   return key;
 }
 
+// For its excess in one generation.
+std::uint64_t key_in_one(const StepLeg& leg, const Cause& cause) {
+  return ~culprit_key(leg, cause);
+}
+
 bool sets_kinds_apart(Nanos gap_ns, Nanos short_ns) {
   return gap_ns > std::max(short_ns / 3, kLeastStepExcessNs);
 }
@@ -50,6 +55,14 @@ std::vector<UsualStep::Part> by_index(const std::map<std::uint64_t, UsualStep::P
 
 Nanos UsualStep::excess_ns(const StepLeg& leg, const Cause& cause) const {
   const auto found = own().causes.find(culprit_key(leg, cause));
+  const Nanos in_all_ns = found != own().causes.end() ? found->second.duration_ns : 0;
+  // What every generation has comes to more, the more of them were walked.
+  const Nanos in_one_ns = leg.sample ? excess_in_one_ns(leg, cause) : 0;
+  return in_one_ns > 0 ? in_one_ns * static_cast<Nanos>(leg.walked_runs) : in_all_ns;
+}
+
+Nanos UsualStep::excess_in_one_ns(const StepLeg& leg, const Cause& cause) const {
+  const auto found = own().causes.find(key_in_one(leg, cause));
   return found != own().causes.end() ? found->second.duration_ns : 0;
 }
 
@@ -117,9 +130,21 @@ void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
     for (const CauseSum& known : leg.causes) {
       sample.causes.push_back({culprit_key(leg, known.cause), {1, known.cause.excess_ns()}});
       faults_ns += fault_ns(known.cause);
+      if (leg.sample) continue;
+      const Nanos mean_ns = known.cause.excess_ns() / static_cast<Nanos>(leg.runs);
+      sample.causes.push_back({key_in_one(leg, known.cause), {1, mean_ns}});
+    }
+    if (leg.sample) {
+      leg.sample->each_cause([&](const Cause& cause) {
+        sample.causes.push_back({key_in_one(leg, cause), {1, cause.excess_ns()}});
+      });
     }
     sample.work_ns -= std::min(faults_ns, leg.duration_ns);
-    if (leg.chain() != nullptr) sample.paths.emplace_back(leg.number, leg.longest);
+    if (leg.chain() != nullptr) {
+      sample.paths.emplace_back(leg.number, leg.longest);
+    } else if (leg.sample && leg.sample->duration_ns >= kMilli) {
+      sample.paths.emplace_back(leg.number, leg.sample);
+    }
   }
   if (rough_ ? learnt_ == kLeastStepSamples || learnt_ == kSamples
              : learnt_ <= kSamples || learnt_ % kStepSamplesToRefresh == 0) {

@@ -36,6 +36,20 @@ struct StepLeg {
   Nanos longest_ns = -1;                  // and its time in this step.
   std::vector<CauseSum> causes;           // Of all of them.
 
+  std::uint64_t walked_runs = 0;
+  Nanos unexamined_ns = 0;  // What those that were not examined took beyond the usual.
+  // Some that were not walked, and the samples that were drawn among them.
+  struct Unwalked {
+    std::uint64_t runs = 0;
+    std::uint64_t stood_for = 0;  // What the samples make of that number.
+    // The causes, as often as each stands for others, and how many samples have each.
+    std::vector<std::pair<Cause, std::uint64_t>> causes;
+  };
+  Unwalked ordinary;
+  Unwalked unexamined;
+  // If its ordinary generations are only sampled: the latest such sample, of this step or another.
+  std::shared_ptr<const Record> sample;
+
   // That of `longest`, or null.
   [[nodiscard]] const Chain* chain() const {
     return longest && !longest->chains.empty() ? &longest->chains.front() : nullptr;
@@ -85,6 +99,8 @@ class UsualStep {
   }
   // Zero unless the leg has such a cause in most steps.
   [[nodiscard]] Nanos excess_ns(const StepLeg& leg, const Cause& cause) const;
+  // The same in one of its generations.
+  [[nodiscard]] Nanos excess_in_one_ns(const StepLeg& leg, const Cause& cause) const;
   // Of the leg's longest generations in the latest steps, those with a chain, the shortest first.
   [[nodiscard]] std::vector<const Record*> paths_like(const StepLeg& leg) const;
   // Of any step. Short generations are seldom walked. It may be null.

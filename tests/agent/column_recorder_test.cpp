@@ -33,13 +33,13 @@ TEST(ColumnRecorder, KnowsAUsualTimeThatItLearnsFromTheSmallPartsOfOneTurn) {
   mpi_sim::Ledger ledger;
   recorder.open("world", ledger);
   Row row{.op = host.ranks.find(NodeId{0}).op(timeline::kOtherOps).kind};
-  for (std::uint64_t generation = 0; generation < 100; ++generation) {
+  for (std::uint64_t generation = 0; generation < 1'000; ++generation) {
     row.last.time = row.last.time + kGenerationNs;
     recorder.add({generation, {row}}, 1, 0, walker);
   }
-  // That drops the first, which await their walks.
+  // That drops those which await their walks.
   recorder.close("");
-  EXPECT_GT(ledger.world().records.size(), 70U);
+  EXPECT_GT(ledger.world().records.size(), 850U);
   for (const Record& record : ledger.world().records)
     EXPECT_NEAR(record.usual_ns.value_or(0), kGenerationNs, 10 * kMicro);
 }

@@ -33,7 +33,7 @@ TEST(AgentCost, OfASolverOnANoisyMachine) {
                     .step = {{Verb::allreduce, 17 * kMicro}},
                     .steps = kGenerations};
   for (std::uint32_t call = 1'000; call < kGenerations; call += 20) {
-    const Nanos length_ns = (call % 1'000 == 0 ? 130 : 25 + call % 61) * kMicro;
+    const Nanos length_ns = (call % 2'000 == 0 ? 400 : 25 + call % 61) * kMicro;
     scenario.delays.push_back({call, call % 7, DelayKind::extra_work, length_ns});
   }
   const Execution execution(scenario);
@@ -41,9 +41,9 @@ TEST(AgentCost, OfASolverOnANoisyMachine) {
   ASSERT_TRUE(Job(execution, sink).finish());
 
   EXPECT_EQ(sink.generations, kGenerations);
-  EXPECT_LT(sink.causes.size(), scenario.delays.size() + kGenerations / 100);
-  for (const Delay& delay : scenario.delays) EXPECT_TRUE(sink.causes.contains(delay.call));
-  for (std::uint32_t call = 10'000; call < kGenerations; call += 1'000) {
+  // A quarter of the delays. Most of that is the budget which is saved up for a spell of them.
+  EXPECT_LT(sink.causes.size(), 700);
+  for (std::uint32_t call = 10'000; call < kGenerations; call += 2'000) {
     const Cause cause = sink.causes.at(call).value();
     EXPECT_EQ(cause.kind, CauseKind::op);
     EXPECT_EQ(raw(cause.node), call % 7);
@@ -62,7 +62,7 @@ struct WatchedWalks final : sim::Observer {
   explicit WatchedWalks(const Scenario& scenario) {
     const Execution execution(scenario);
     EXPECT_TRUE(Job(execution, sink, {.observer = this}).finish());
-    EXPECT_EQ(sink.causes.size(), scenario.steps);
+    EXPECT_EQ(sink.generations, scenario.steps);
   }
   void received(NodeId, NodeId, std::string_view datagram, SimTime, SimTime) override {
     bytes += datagram.size();

@@ -20,8 +20,9 @@ struct Recorded {
     Nanos sum_ns = 0;
     for (const Record& record : ledger.logs().at(BarrierId{hash_name(barrier)}).records) {
       if (raw(record.generation) < first) continue;
-      record.each_cause(
-          [&](const Cause& cause) { sum_ns += wanted(cause) ? cause.excess_ns() : 0; });
+      record.each_cause([&](const Cause& cause) {
+        sum_ns += wanted(cause) ? record.stands_for * cause.excess_ns() : 0;
+      });
     }
     return sum_ns;
   }

@@ -228,6 +228,7 @@ std::string Judge::check_cause(const Record& record, const Delay* worst, Span wi
   if (twice) return "it charges an earlier delay again, or for more than it cost";
   if (worst == nullptr) return "";
   ++findings_.held_up;
+  if (record.unexamined && scenario.some_go_unexamined) return ++findings_.unexamined, "";
   if (!record.cause) return "it has no cause" + truth();
   if (record.cause->kind == CauseKind::profiler) return "it blames the profiler" + truth();
   ++(record.cause->charged_to_node() ? findings_.named : findings_.unknown);
@@ -351,7 +352,7 @@ void Ledger::waiting_for(BarrierId barrier, Generation open, const NodeSet& miss
 void Findings::add(const Findings& more) {
   for (const auto count :
        {&Findings::generations, &Findings::alone, &Findings::dropped, &Findings::held_up,
-        &Findings::named, &Findings::unknown, &Findings::wrong}) {
+        &Findings::named, &Findings::unknown, &Findings::unexamined, &Findings::wrong}) {
     this->*count += more.*count;
   }
   errors_ns.insert(errors_ns.end(), more.errors_ns.begin(), more.errors_ns.end());

@@ -45,9 +45,10 @@ struct Findings {
   std::uint64_t generations = 0;  // That were saved,
   std::uint64_t alone = 0;        // with one rank in `ready_last`.
   std::uint64_t dropped = 0;
-  std::uint64_t held_up = 0;  // By a delay on their true critical path,
-  std::uint64_t named = 0;    // whose rank is the cause,
-  std::uint64_t unknown = 0;  // or whose cause says that it is not known.
+  std::uint64_t held_up = 0;     // By a delay on their true critical path,
+  std::uint64_t named = 0;       // whose rank is the cause,
+  std::uint64_t unknown = 0;     // whose cause says that it is not known,
+  std::uint64_t unexamined = 0;  // or which say that they were not examined.
   std::uint64_t wrong = 0;
   std::vector<Nanos> errors_ns;         // Of the last arrivers on other hosts than the first.
   std::vector<std::string> complaints;  // The first few that were wrong.

@@ -10,6 +10,8 @@ export interface Rows<Row> {
   most_rows?: number;
   /** Of a ranking by cost: the delays that no node is charged for. */
   uncharged_ns?: number;
+  /** Likewise: the generations that lost time and were not examined. */
+  unexamined?: { generations: number; beyond_ns: number };
   /** Likewise, in a coupled job: which component sets the pace. */
   pace?: string;
 }

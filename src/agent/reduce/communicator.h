@@ -19,6 +19,7 @@ struct Communicator {
   // world rank 8. Members make them in the same order, so it is the same on all, and in every run.
   std::string made_name;
   Reduction reduction;
+  std::optional<RunTime> passed_until;  // The time of the latest row that has been passed on.
   bool stirred = false;
   std::size_t unmade = 0;                    // Members here that have not made it yet,
   std::size_t unfreed = 0;                   // and those that have not freed it.

@@ -293,6 +293,7 @@ bool Communicators::is_crowded() const {
 bool Communicators::read(Walker& walker) {
   if (lag_.loses_ground(clock_.horizon(), is_crowded()) || runs_out_of_room(true)) return false;
   marks_.read();
+  delays_.update(ranks_, clock_.horizon());
   for (bool more = true; std::exchange(more, false);) {
     if (stirred_.size() >= kMostStirred) {
       if (runs_out_of_room(false)) return false;
@@ -516,6 +517,8 @@ void Communicators::tell_children(const Communicator& communicator) {
 }
 
 void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walker) {
+  if (!rows.rows.empty())
+    delays_.mark(rows.rows, std::exchange(communicator.passed_until, rows.rows.back().last.time));
   const std::optional<NodeId> parent = communicator.reduction.group()->parent;
   if (!parent) {
     Communicator& whole = whole_of(communicator);

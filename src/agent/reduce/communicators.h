@@ -5,6 +5,7 @@
 #include "agent/facts/rank_marks.h"
 #include "agent/missing/group_waits.h"
 #include "agent/reduce/barriers.h"
+#include "agent/reduce/host_delays.h"
 #include "agent/reduce/lag_watch.h"
 #include "agent/reduce/sweep_pace.h"
 
@@ -117,6 +118,7 @@ class Communicators {
   Nanos tie_ns_;
   GroupWaits group_waits_;
   RankMarks marks_;
+  HostDelays delays_;
   std::vector<Row> spare_rows_;  // Empty. Its memory serves a solver in every turn.
   // By the key of their first generation, and then by id. A child's rows may come before the
   // making.

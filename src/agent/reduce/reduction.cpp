@@ -190,6 +190,7 @@ Rows Reduction::merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos
     };
     for (Source& source : sources) {
       row.runner_up = std::max(row.runner_up, source.row->runner_up);
+      row.delay_us = std::max(row.delay_us, source.row->delay_us);
       if (source.row != best) consider(source.row->last);
       for (std::uint32_t i = 0; i < source.row->ties; ++i) consider(*source.tie++);
       ++source.row;

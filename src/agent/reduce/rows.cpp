@@ -71,7 +71,8 @@ std::uint64_t Rows::encode_some(ByteWriter& out) const {
     out.varint(static_cast<std::uint64_t>(place - listed.begin()));
     if (place == listed.end()) OpKinds::encode(*listed.emplace_back(row.op), out);
     out.varint(row.op_ns);
-    out.varint(row.ties);
+    out.varint(std::uint64_t{row.ties} << 1 | (row.delay_us != 0 ? 1U : 0U));
+    if (row.delay_us != 0) out.varint(row.delay_us);
     for (std::uint32_t i = 0; i < row.ties; ++i) encode_contender(*tie++, row.last, out);
   }
   return next;
@@ -90,7 +91,10 @@ Rows Rows::decode(ByteReader& in, const Placement& placement, OpKinds& kinds) {
     if (place == listed.size()) listed.push_back(&kinds.decode(in));
     row.op = listed[place];
     row.op_ns = static_cast<Nanos>(in.at_most(-kNobody.ns));
-    row.ties = static_cast<std::uint32_t>(in.count());
+    const std::uint64_t ties_and_flag = in.at_most(2 * std::uint64_t{in.remaining()} + 1);
+    row.ties = static_cast<std::uint32_t>(ties_and_flag >> 1);
+    if ((ties_and_flag & 1) != 0)
+      row.delay_us = static_cast<std::uint32_t>(in.at_most(Row::kAnyDelayUs));
     for (std::uint32_t i = 0; i < row.ties; ++i) {
       decoded.ties.push_back(decode_contender(row.last, in, placement));
     }

@@ -21,12 +21,18 @@ struct Contender {
 
 inline constexpr RunTime kNobody{-(Nanos{1} << 57)};
 
+// A delay of a millisecond is promised a name, and may be measured as a little less.
+inline constexpr Nanos kNamedDelayNs = 900 * kMicro;
+
 struct Row {
+  static constexpr std::uint32_t kAnyDelayUs = ~0U;  // It cannot be told whether there was one.
+
   Contender last;                  // The best estimate.
   RunTime runner_up = kNobody;     // The latest that was ruled out.
   const OpKind* op = nullptr;      // That `last` arrived from,
   Nanos op_ns = 0;                 // and its length.
   std::uint32_t ties = 0;          // How many of Rows::ties are this row's.
+  std::uint32_t delay_us = 0;      // The longest that ended in it (host_delays.h).
   const SiteName* call = nullptr;  // As the lowest member here made it. It does not travel.
 };
 

@@ -1,18 +1,19 @@
-// One budget for the walks of all the barriers whose root an agent is. A thousand barriers'
-// generations span the same calls, and each walk would go over all of them again. So what does not
-// fit is shed in order: first full walks of ordinary generations, then their chains, then full
-// walks of unusual ones, and only then the oldest of those themselves. A walk that skims still
-// finds a delay, since that is a long stretch. A single barrier always fits.
+// One budget for the walks of all the barriers whose root an agent is. Its lottery bounds their
+// number, but for the largest losses and places that are new. A thousand barriers can have those at
+// once, and each walk would go over the same calls again. So what does not fit is shed in order:
+// first full walks of ordinary generations, then their chains, then full walks of the others, and
+// only then the oldest of those themselves. A walk that skims still finds a delay, since that is a
+// long stretch. A single barrier always fits.
 //
 // Costs are estimated from how many entries the ranks here wrote, so they are the same in the
-// simulator. Generations under a millisecond are sampled by their recorder, and do not count here.
+// simulator. Generations under a millisecond do not count for that.
 #pragma once
 
 #include <array>
 #include <deque>
 #include <utility>
 
-#include "agent/run_clock.h"
+#include "agent/reduce/walk_lottery.h"
 
 namespace lastin::agent {
 
@@ -22,6 +23,8 @@ class WalkBudget {
   enum class Kind : std::uint8_t { ordinary_in_full, ordinary, unusual_in_full, unusual };
 
   WalkBudget();
+
+  WalkLottery& lottery() { return lottery_; }
 
   // After each refresh of the ranks, with Ranks::churn().
   void on_turn(RunTime now, std::uint64_t entries);
@@ -42,6 +45,7 @@ class WalkBudget {
  private:
   [[nodiscard]] double entries_by(RunTime time) const;
 
+  WalkLottery lottery_;
   std::deque<std::pair<RunTime, std::uint64_t>> turns_{{}};
   std::array<Nanos, 4> credit_ns_{};  // These two are by kind.
   std::array<Nanos, 4> estimated_ns_{};

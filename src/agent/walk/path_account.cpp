@@ -10,6 +10,7 @@ namespace {
 
 // So few turns of an inner loop are a step's stages or tracers, and not steps between outputs.
 constexpr std::uint64_t kMostStagesOfAStep = 4;
+constexpr double kWeightOfUndrawn = 0.01;
 
 }  // namespace
 
@@ -116,22 +117,24 @@ void PathAccount::add_walked(const Record& record, const Walked& walked, Alike& 
   window_.shares().add(walked.shares);
   (walked.whole ? window_.shares().at(PathKind::barrier).path_ns : alike.skimmed_ns) +=
       std::max(rest_ns, 0.0);
-  if (!walked.is_sample()) return;
+  window_.leave_out_like_causes(record, walked.shares);
+  const bool is_drawn = record.stands_for > 1 && walked.whole;
+  if (!is_drawn && !walked.is_sample()) return;
   if (std::exchange(alike.stale, false)) alike.sample = {};
   PathShares& sample =
       judged ? alike.sample : alike.unjudged.emplace_back(record.duration_ns, PathShares()).second;
-  sample.add(walked.shares);
+  // One that was sure to be walked stands for no other, and serves only for want of a better.
+  const double times = is_drawn ? record.stands_for - 1 : kWeightOfUndrawn;
+  sample.add(walked.shares, times);
   // The generations that it stands for have no causes, so their runs keep their whole length.
-  for (const PathShare& one : walked.shares.all()) {
-    if (one.caused_ns <= 0) continue;
-    PathShare& share = sample.at(one.kind, one.node, one.op);
-    share.path_ns += std::exchange(share.caused_ns, 0);
-  }
+  const PathShares excess = walked.shares.excess_of(record);
+  for (const PathShare& one : excess.all())
+    sample.at(one.kind, one.node, one.op).path_ns += times * one.path_ns;
   const Link& arrival = record.chains.front().links.front();
   PathShare& share = sample.at(PathKind::op, arrival.node, arrival.op);
-  share.runs = std::max(share.runs - 1, 0.0);
+  share.runs = std::max(share.runs - times, 0.0);
   share.path_ns =
-      std::max(share.path_ns - static_cast<double>(arrival.duration_ns), share.folded_ns);
+      std::max(share.path_ns - times * static_cast<double>(arrival.duration_ns), share.folded_ns);
 }
 
 void PathAccount::stand_in() {

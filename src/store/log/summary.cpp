@@ -95,6 +95,7 @@ class RowSums {
       const Nanos op_ns = columns_.known_op_ns(row);
       const NodeId node = columns_.ready_last[row];
       ++place.runs;
+      place.beyond_ns = add_times(place.beyond_ns, std::max<Nanos>(beyond_ns, 0));
       place.path_ns = add_times(place.path_ns, op_ns);
       if (raw(node) >= nodes_.size()) nodes_.resize(raw(node) + 1);
       nodes_[raw(node)].node = node;
@@ -112,6 +113,8 @@ class RowSums {
       add_one(tallies.ops, OpTally{.op = columns_.places[i].op,
                                    .path_runs = places_[i].runs,
                                    .path_ns = places_[i].path_ns});
+      if (columns_.places[i].unexamined)
+        tallies.unexamined.merge({places_[i].runs, places_[i].beyond_ns});
     }
     std::erase_if(nodes_, [](const PathTally& tally) { return tally.last == 0; });
     add_all(tallies.paths, nodes_);
@@ -123,6 +126,7 @@ class RowSums {
     Nanos slow_above_ns = 0;
     std::uint64_t runs = 0;
     Nanos path_ns = 0;
+    Nanos beyond_ns = 0;
   };
 
   const RecordColumns& columns_;
@@ -136,6 +140,12 @@ Nanos add_times(Nanos a, Nanos b) {
   Nanos sum = 0;
   if (!__builtin_add_overflow(a, b, &sum)) return sum;
   return a < 0 ? std::numeric_limits<Nanos>::min() : std::numeric_limits<Nanos>::max();
+}
+
+Nanos multiple_ns(Nanos time_ns, std::uint64_t times) {
+  Nanos product_ns = 0;
+  if (!__builtin_mul_overflow(time_ns, times, &product_ns)) return product_ns;
+  return time_ns < 0 ? std::numeric_limits<Nanos>::min() : std::numeric_limits<Nanos>::max();
 }
 
 bool is_slow(const Record& record) {
@@ -214,16 +224,25 @@ void Blame::merge(const Blame& other) {
   last = std::max(last, other.last);
 }
 
-void Tallies::add(const Record& record) {
+void Unexamined::merge(const Unexamined& other) {
+  generations += other.generations;
+  beyond_ns = add_times(beyond_ns, other.beyond_ns);
+}
+
+void Tallies::add(const Record& record, std::uint64_t among) {
+  if (record.unexamined) unexamined.merge({1, std::max<Nanos>(beyond_usual_ns(record), 0)});
+  const std::uint64_t times = std::min<std::uint64_t>(record.stands_for, among);
+  has_estimates = has_estimates || (times > 1 && record.cause);
   Tallies own;
   record.each_cause([&, at = record.generation](const Cause& cause) {
     const Blame blame{1, cause.excess_ns(), Culprit::of(cause), at, at, at};
     if (cause.charged_to_node()) add_one(own.nodes, NodeTally{cause.node, blame});
     add_one(own.ops, OpTally{cause.kind, cause.kind == CauseKind::op ? cause.op : Label(), blame});
   });
-  const auto add_as_one_step = [](auto& tallies, auto& additions) {
+  const auto add_as_one_step = [&](auto& tallies, auto& additions) {
     for (auto& tally : additions) {
-      tally.blame.steps = 1;
+      tally.blame.steps = times;
+      tally.blame.excess_ns = multiple_ns(tally.blame.excess_ns, times);
       add_one(tallies, std::move(tally));
     }
   };
@@ -242,6 +261,8 @@ void Tallies::merge(const Tallies& other) {
   add_all(nodes, other.nodes);
   add_all(ops, other.ops);
   add_all(paths, other.paths);
+  unexamined.merge(other.unexamined);
+  has_estimates = has_estimates || other.has_estimates;
 }
 
 void Summary::add(const Record& record) {

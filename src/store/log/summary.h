@@ -43,8 +43,9 @@ struct Block {
   auto operator<=>(const Block&) const = default;
 };
 
-// Stops at the largest time instead of overflowing.
+// These stop at the largest time instead of overflowing.
 Nanos add_times(Nanos a, Nanos b);
+Nanos multiple_ns(Nanos time_ns, std::uint64_t times);
 
 // Took over a tenth longer than usual, and if it is a step, longer than jitter makes steps.
 bool is_slow(const Record& record);
@@ -121,13 +122,26 @@ struct PathTally {
   bool operator==(const PathTally&) const = default;
 };
 
+// The generations that are Record::unexamined.
+struct Unexamined {
+  std::uint64_t generations = 0;
+  Nanos beyond_ns = 0;  // What they took beyond the usual.
+
+  void merge(const Unexamined& other);
+  bool operator==(const Unexamined&) const = default;
+};
+
 // Its size is bounded by twice the number of nodes plus the number of ops.
 struct Tallies {
   std::vector<NodeTally> nodes;  // Ascending. Only causes that are charged to a node count.
   std::vector<OpTally> ops;      // Ascending by kind, name and source.
   std::vector<PathTally> paths;  // Ascending. Summaries of format 1 have none.
 
-  void add(const Record& record);
+  Unexamined unexamined;
+  bool has_estimates = false;  // Some causes have counted for more than their own generation.
+
+  // A sample's causes count as often as it stands for, up to the generations that are summed.
+  void add(const Record& record, std::uint64_t among = UINT64_MAX);
   void merge(const Tallies& other);
   bool operator==(const Tallies&) const = default;
 };

@@ -1,6 +1,7 @@
 // A summary on disk: its version, level and index as varints, then a bit stream of the cells, the
 // ops' tallies, the nodes' tallies, the delays and the paths' tallies. Version 1 ends after the
-// nodes', and has no scope nor time beyond the usual.
+// nodes', and has no scope nor time beyond the usual. Version 3 begins with the generations that
+// were not examined, and whether there are estimates. It is used only if it has either.
 #include <fmt/format.h>
 
 #include "record/field_coder.h"
@@ -9,7 +10,7 @@
 namespace lastin {
 namespace {
 
-constexpr std::uint8_t kSummaryVersion = 2;
+constexpr std::uint8_t kSummaryVersion = 3;
 
 template <class Stream>
 class SummaryCoder {
@@ -18,9 +19,15 @@ class SummaryCoder {
 
  public:
   SummaryCoder(Stream& stream, Block block, std::uint8_t version)
-      : code_(stream), block_(block), format_1_(version == 1) {}
+      : code_(stream), block_(block), format_1_(version == 1), with_unexamined_(version >= 3) {}
 
   void run(Field<Summary>& summary, SummaryPart up_to) {
+    if (with_unexamined_) {
+      Width width;
+      code_.number(summary.tallies.unexamined.generations, width);
+      code_.number(summary.tallies.unexamined.beyond_ns, width);
+      code_.choice(summary.tallies.has_estimates, true);
+    }
     Generation begin = block_.first();
     for (Field<Cell>& one : summary.cells) {
       cell(one, begin);
@@ -117,6 +124,7 @@ class SummaryCoder {
   FieldCoder<Stream> code_;
   Block block_;
   bool format_1_;
+  bool with_unexamined_;
   Cell previous_;
   std::size_t label_ = 0;
   Width count_, slow_, min_, max_, total_, place_, time_, excess_, node_, beyond_;
@@ -126,11 +134,12 @@ class SummaryCoder {
 
 std::string Summary::encode() const {
   ByteWriter out;
-  out.u8(kSummaryVersion);
+  const std::uint8_t version = tallies.unexamined.generations > 0 || tallies.has_estimates ? 3 : 2;
+  out.u8(version);
   out.u8(block.level);
   out.varint(block.index);
   BitWriter stream;
-  SummaryCoder(stream, block, kSummaryVersion).run(*this, SummaryPart::paths);
+  SummaryCoder(stream, block, version).run(*this, SummaryPart::paths);
   stream.finish(out);
   return out.str();
 }

@@ -1,6 +1,7 @@
 // Who cost the most: nodes, hosts and ops ranked as causes, and when the worst nodes were slow.
 import { api } from "../api";
 import { useAnswer } from "../fetching";
+import { count, duration } from "../format";
 import { Await, limitOf, More, Noun, RangeNote, Toggle } from "../parts";
 import { rangeOf, ViewProps } from "../place";
 import { BlameTable, Uncharged } from "./BlameTable";
@@ -84,10 +85,17 @@ function Costs({ place, route, live, by }: ViewProps & { by: string }): JSX.Elem
     <>
       <Card route={route}>
         <Await asked={ranking}>
-          {({ rows, most_rows, uncharged_ns }) => (
+          {({ rows, most_rows, uncharged_ns, unexamined }) => (
             <>
               <BlameTable rows={rows} place={place} range={range} />
               {by !== "op" && <Uncharged ns={uncharged_ns} place={place} range={range} />}
+              {unexamined && (
+                <p className="soft small unexamined">
+                  Not examined: {count(unexamined.generations, "generation")}, with{" "}
+                  {duration(unexamined.beyond_ns)} beyond the usual. A sample of their like stands
+                  in.
+                </p>
+              )}
               <More route={route} limit={limit} shown={rows.length} most={most_rows} />
             </>
           )}

@@ -1,0 +1,100 @@
+#include "agent/reduce/host_delays.h"
+
+#include <algorithm>
+
+namespace lastin::agent {
+namespace {
+
+constexpr std::size_t kMostDelaysKept = 65'536;
+constexpr std::size_t kMostDelayGaps = 16;
+// An op ends with its arrival, but the two may be put on the run's clock in different turns.
+constexpr Nanos kEndErrorNs = 20 * kMicro;
+// A communicator's first generation may go on from another's last. A longer one is walked anyway.
+constexpr Nanos kFirstRowNs = 25 * kMilli;
+
+// A walk charges no op for less than is unusual, so that is no delay here either.
+Nanos delay_in_work_ns(Rank& rank, const LaneHistory& lane, const Stretch& work) {
+  const Nanos length_ns = work.to - work.from;
+  const std::optional<Baseline>& usual = rank.baseline(work.op);
+  if (!usual) return length_ns - lane.mean_ns(work);
+  // The run itself may have been a quick one.
+  return usual->unusual(length_ns) ? length_ns - usual->median_ns + 2 * usual->spread_ns : 0;
+}
+
+// Work may sleep as a rule, and so may a wait. But one that slept for longer than the call usually
+// takes may have overslept.
+Nanos away_ns(const LaneHistory& lane, const Stretch& stretch) {
+  const LostTime lost = lane.lost(stretch.from, stretch.to);
+  if (!stretch.call || lost.total_ns() < kNamedDelayNs) return lost.kept_off_ns();
+  return std::max(lost.kept_off_ns(),
+                  std::min(lost.total_ns(), stretch.to - stretch.from - lane.mean_ns(stretch)));
+}
+
+}  // namespace
+
+void HostDelays::note_gap(RunTime from, RunTime to) {
+  if (!gaps_.empty() && gaps_.back().second >= from) return void(gaps_.back().second = to);
+  gaps_.emplace_back(from, to);
+  if (gaps_.size() <= kMostDelayGaps) return;
+  gaps_[1].first = gaps_[0].first;
+  gaps_.pop_front();
+}
+
+void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, RunTime horizon) {
+  if (lane.may_lack_marks(updated_, horizon)) note_gap(updated_, horizon);
+  // Where an op varies widely, a run can lose its core and yet be routine.
+  const bool lost_its_core = lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs;
+  const std::span<const Stretch> stretches =
+      lost_its_core ? lane.kept_times(seen, horizon) : lane.notable(seen, horizon);
+  for (const Stretch& stretch : stretches) {
+    if (stretch.to - stretch.from < kNamedDelayNs) continue;
+    const Nanos delay_ns =
+        std::max(stretch.call ? 0 : delay_in_work_ns(rank, lane, stretch), away_ns(lane, stretch));
+    if (delay_ns < kNamedDelayNs) continue;
+    const Nanos delay_us = std::min<Nanos>(delay_ns / kMicro, Row::kAnyDelayUs);
+    found_.push_back({stretch.to, static_cast<std::uint32_t>(delay_us)});
+  }
+  // A mark can be written just too late for one refresh, but not for two.
+  seen = std::max({seen, updated_, stretches.empty() ? seen : stretches.back().to});
+}
+
+void HostDelays::update(Ranks& ranks, RunTime horizon) {
+  const auto known = std::ssize(found_);
+  seen_.resize(ranks.all().size());
+  for (auto seen = seen_.begin(); Rank & rank : ranks.all()) {
+    for (std::size_t lane = 0; lane < rank.lanes().size(); ++lane)
+      look_at(rank, rank.lanes()[lane], (*seen)[lane], horizon);
+    ++seen;
+  }
+  updated_ = horizon;
+  if (std::ssize(found_) == known) return;
+  // The new ones may reach back a little.
+  const auto fresh = found_.begin() + known;
+  const RunTime earliest = std::ranges::min_element(fresh, found_.end(), {}, &Found::ended)->ended;
+  std::ranges::sort(std::ranges::upper_bound(found_.begin(), fresh, earliest, {}, &Found::ended),
+                    found_.end(), {}, &Found::ended);
+  for (; found_.size() > kMostDelaysKept; found_.pop_front())
+    forgotten_until_ = found_.front().ended;
+}
+
+void HostDelays::mark(std::span<Row> rows, std::optional<RunTime> since) const {
+  if (rows.empty()) return;
+  const RunTime began = since.value_or(rows.front().last.time - kFirstRowNs);
+  const auto raise = [&](RunTime from, RunTime to, std::uint32_t length_us) {
+    if (to <= began) return;
+    auto row =
+        std::ranges::lower_bound(rows, from, {}, [](const Row& one) { return one.last.time; });
+    for (; row != rows.end(); ++row) {
+      row->delay_us = std::max(row->delay_us, length_us);
+      if (row->last.time >= to) break;
+    }
+  };
+  raise(began, forgotten_until_, Row::kAnyDelayUs);
+  for (const auto& [from, to] : gaps_) raise(from, to, Row::kAnyDelayUs);
+  for (auto delay = std::ranges::upper_bound(found_, began, {}, &Found::ended);
+       delay != found_.end() && delay->ended - kEndErrorNs <= rows.back().last.time; ++delay) {
+    raise(delay->ended - kEndErrorNs, delay->ended, delay->length_us);
+  }
+}
+
+}  // namespace lastin::agent

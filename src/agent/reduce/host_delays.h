@@ -1,0 +1,41 @@
+// The delays of this host's ranks: runs that were far longer than their op's usual one, and time
+// that a thread was kept from its core.
+//
+// Where a generation's length varies widely, a delay does not show in it. So each row takes the
+// longest delay that ended in its generation up to the root, which decides what to walk by that
+// too.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "agent/reduce/rows.h"
+#include "agent/timelines/ranks.h"
+
+namespace lastin::agent {
+
+class HostDelays {
+ public:
+  // After each refresh of the ranks, up to that horizon.
+  void update(Ranks& ranks, RunTime horizon);
+  // Raises Row::delay_us in consecutive rows, the first of which began at `since` if that is known.
+  void mark(std::span<Row> rows, std::optional<RunTime> since) const;
+
+ private:
+  struct Found {
+    RunTime ended;
+    std::uint32_t length_us = 0;
+  };
+
+  void look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, RunTime horizon);
+  void note_gap(RunTime from, RunTime to);
+
+  std::deque<Found> found_;                       // These two ascend.
+  std::deque<std::pair<RunTime, RunTime>> gaps_;  // Times of which some delays are not known.
+  RunTime updated_;
+  RunTime forgotten_until_ = kNobody;
+  // By rank and lane: the stretches that ended by then have been looked at.
+  std::vector<std::array<RunTime, timeline::Segment::kLanes>> seen_;
+};
+
+}  // namespace lastin::agent
