@@ -4,7 +4,7 @@
 
 | Why a thread of ours woke | Change |
 | --- | --- |
-| One rank's delay made every waiting rank's alarm ring, unless that call had waited long in one of its last four runs. | A call that has waited long gets no alarm for 30 s of runs that are 1 ms or more apart. |
+| One rank's delay made every waiting rank's alarm ring, unless that call had waited long in one of its last four runs. | Each long wait spares the call its alarm for 32 more runs, if those are 1 ms or more apart. |
 | An op was overdue 2.5 ms past the lesser of its last two runs, however widely it varies. | Or past four median deviations, up to twice its length. |
 | Only ops with a habit heeded the budget for looks. | An overdraft makes all ops overdue later, by up to 16 ms, so the largest losses keep their samples. The budget fell from 0.05% to 0.02%. |
 | After a late sleep, an op was looked at every 3 ms for 128 runs. | Not for a sleep within its spread, nor while the budget is overdrawn. |
@@ -23,7 +23,8 @@ From `tests/watch/deadline_test.cpp`.
 
 Every delay of 25 ms rang in both.
 
-**A wrong guess.** The agent gave looks back only for a delay of half its op. With the budget now binding on all ops, sleeps of 12 ms in an op of 20 lost their stacks after 35 of them.
+**Wrong guesses.** At first one long wait spared a call its alarm for 30 s. With ops of 2.4 ms that doubled the system calls, to save one look.
+The agent gave looks back only for a delay of half its op. With the budget now binding on all ops, sleeps of 12 ms in an op of 20 lost their stacks after 35 of them.
 So it gives them back for any rank's own delay of 8 ms or more.
 
 ## Set aside

@@ -138,7 +138,27 @@ TEST_F(LaneWriterTest, AProbeThatFindsTheSameMailAgainBringsNoNews) {
 
 TEST_F(LaneWriterTest, ASteadyProgramMakesFewSystemCalls) {
   iterate(50'000, 17);
-  EXPECT_LE(machine.system_calls, 500) << "in one second";
+  EXPECT_LE(machine.system_calls, 130) << "in one second";
+}
+
+TEST_F(LaneWriterTest, SoDoesOneWithLongOps) {
+  iterate(1'666, 597);
+  EXPECT_LE(machine.system_calls, 150) << "in one second";
+}
+
+TEST_F(LaneWriterTest, EachLossInALongOpIsMarkedThereEvenOnceItIsUsual) {
+  iterate(100, 800);
+  const auto& marks = memory[0].lanes[0].marks;
+  for (int run = 0; run < 40; ++run) {
+    const std::uint64_t began = machine.ticks;
+    const std::uint64_t first = marks.head();
+    ++machine.turns;
+    iterate(1, 800, 300);
+    ASSERT_GT(marks.head(), first) << run;
+    EXPECT_EQ(marks.at(first).kind, MarkKind::preempted);
+    EXPECT_NEAR(static_cast<double>(marks.at(first).amount), 300 * kTicksPerUs, kTicksPerUs);
+    EXPECT_GE(marks.at(first).from_ticks + 10 * kTicksPerUs, began);
+  }
 }
 
 TEST_F(LaneWriterTest, ALossNamesTheCoreThatTheThreadLeft) {

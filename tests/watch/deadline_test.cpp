@@ -21,6 +21,7 @@ struct FakeWatchdog {
   int alarms_set = 0;
   std::atomic<std::uint32_t> wanted = 0;
   LookBudget budget;
+  timeline::ChoreClock chores{};
 };
 std::optional<FakeWatchdog> fake;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -34,6 +35,7 @@ void set_alarm(std::uint16_t /*lane*/, std::uint64_t in_ticks) {
 }
 std::uint64_t ticks_per_ms() { return kMs; }
 const LookBudget& look_budget() { return fake->budget; }
+const timeline::ChoreClock& chore_clock() { return fake->chores; }
 void on_progress(std::uint16_t /*lane*/) {}
 void begin_long_stretch(std::uint16_t /*lane*/, std::uint64_t /*ticks*/,
                         std::uint64_t /*usual_ticks*/, std::uint64_t /*due_in_ticks*/) {}
@@ -76,7 +78,7 @@ TEST_F(Alarms, DoNotRingForARankThatOnlyWaits) {
     work(1'500);
     rings += wait(up_to(9) == 0 ? 20 * kMs : 10) ? 1 : 0;
   }
-  EXPECT_LE(rings, 1);
+  EXPECT_LE(rings, 3);
 }
 
 TEST_F(Alarms, AreNotSetForEachOfASolversCallsBecauseOneWaited) {
@@ -85,6 +87,29 @@ TEST_F(Alarms, AreNotSetForEachOfASolversCallsBecauseOneWaited) {
     wait(sum % 5'000 == 0 ? 20 * kMs : 5);
   }
   EXPECT_LE(fake->alarms_set, 650) << "in one second of sums";
+}
+
+TEST_F(Alarms, AreSetOnceForALongOpAndItsExchange) {
+  for (int step = 0; step < 1'000; ++step) {
+    work(2'400 + up_to(50));
+    wait(step == 10 ? 20 * kMs : 20);
+  }
+  EXPECT_LE(fake->alarms_set, 1'050);
+  EXPECT_TRUE(work(2'400) || wait(5 * kMs)) << "and still ring after it";
+}
+
+TEST_F(Alarms, ArePushedBackAtTheMomentsOfTheRunsClock) {
+  fake->chores.set(777, 8 * kMs);
+  work(10);
+  for (int sum = 0; sum < 5'000; ++sum) {
+    const int before = fake->alarms_set;
+    const std::uint64_t began = fake->now;
+    wait(5);
+    work(10);
+    ASSERT_TRUE(fake->alarms_set == before || (began + 2 * kMs + 5 - 777) % (2 * kMs) < 15)
+        << began;
+  }
+  EXPECT_GE(fake->alarms_set, 37);
 }
 
 TEST_F(Alarms, RingForADelayAndNotWithinAnOpsUsualSpread) {

@@ -65,6 +65,7 @@ class Deadline {
   void turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks);
   void learn(std::uint64_t ticks, std::uint64_t ended_ticks);
   void learn_of_call(std::uint64_t ticks, bool was_long);
+  void end_sampling();
   void push_back(std::uint64_t ticks);
   void expect(std::uint64_t ticks, std::uint64_t due_in_ticks, std::uint64_t ring_in_ticks);
 
@@ -75,8 +76,9 @@ class Deadline {
   std::uint64_t turn_at_ticks_ = 0;
   Progress progress_;
   std::uint64_t push_at_ticks_ = 0;
-  std::uint64_t allowed_ticks_ = 0;  // For a habit, in the latest push,
-  std::uint64_t wanted_ticks_ = 0;   // and since then.
+  std::uint64_t ops_alarm_ticks_ = 0;  // When the alarm rings, if it was set for a long op.
+  std::uint64_t allowed_ticks_ = 0;    // For a habit, in the latest push,
+  std::uint64_t wanted_ticks_ = 0;     // and since then.
   std::uint64_t blocked_ticks_ = 0;
   std::uint64_t ticks_per_ms_ = 0;  // 0 while the thread is not watched.
   std::uint16_t lane_ = 0;

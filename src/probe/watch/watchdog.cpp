@@ -198,6 +198,8 @@ void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {
 
 const LookBudget& look_budget() { return watchdog.budget; }
 
+const timeline::ChoreClock& chore_clock() { return watchdog.setup.shared->chores; }
+
 std::uint64_t ticks_per_ms() { return watchdog.setup.ticks_per_ms; }
 
 }  // namespace lastin::watch

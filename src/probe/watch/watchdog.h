@@ -35,5 +35,6 @@ void remove_thread(std::uint16_t lane);
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks);
 std::uint64_t ticks_per_ms();
 const LookBudget& look_budget();
+const timeline::ChoreClock& chore_clock();
 
 }  // namespace lastin::watch
