@@ -49,7 +49,7 @@ Completer Completer::decode(ByteReader& in) {
 void BarrierOutcome::encode(const Values& values, const Attribution* attribution, ByteWriter& out) {
   values.encode(out);
   if (attribution == nullptr) return;
-  const std::vector<Candidate>& listed = attribution->standings.listed;
+  const HotVector<Candidate>& listed = attribution->standings.listed;
   encode_identity(attribution->waited_on, out);
   out.varint((listed.size() - 1) << 1 | (attribution->standings.tie_overflow ? 1U : 0U));
   out.id(listed.front().arrival.op);

@@ -18,9 +18,11 @@ Combiner::Combiner(BarrierShape shape, Nanos tie_ns, Post& post, Judge* judge, L
       judge_(judge),
       listener_(listener),
       parent_(shape_.tree->parent(post.self())),
-      children_(shape_.tree->children(post.self())),
-      open_(shape_.first),
-      from_children_(children_.size()) {}
+      open_(shape_.first) {
+  const std::vector<NodeId> children = shape_.tree->children(post.self());
+  children_.assign(children.begin(), children.end());
+  from_children_.resize(children.size());
+}
 
 Combiner::Slot& Combiner::slot(Generation generation) {
   if (const auto found = slots_.find(generation); found != slots_.end()) return found->second;

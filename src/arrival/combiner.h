@@ -3,7 +3,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <span>
 #include <vector>
 
 #include "arrival/arrival.h"
@@ -67,7 +67,7 @@ class Combiner {
   void on_trigger(Generation generation, std::string_view outcome);
 
   [[nodiscard]] const BarrierShape& shape() const { return shape_; }
-  [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
+  [[nodiscard]] std::span<const NodeId> children() const { return children_; }
   // The generations that have some arrival here, and have yet to trigger.
   [[nodiscard]] std::size_t open_count() const { return slots_.size(); }
   // This node's latest arrival there so far, with profiling on.
@@ -82,8 +82,8 @@ class Combiner {
     std::uint32_t own_left = 0;
     std::size_t children_left = 0;
     bool passed = false;
-    std::vector<bool> arrived;   // By child.
-    std::vector<Values> values;  // By child, then this node's. Empty without a reduction.
+    HotVector<bool> arrived;   // By child.
+    HotVector<Values> values;  // By child, then this node's. Empty without a reduction.
     // With profiling on:
     LocalTime completed;  // When the latest part came.
     LocalTime counted;    // The same, but with an own arrival that was made late at its call.
@@ -95,7 +95,7 @@ class Combiner {
 
     [[nodiscard]] bool complete() const { return own_left == 0 && children_left == 0; }
   };
-  using Slots = std::map<Generation, Slot>;
+  using Slots = HotMap<Generation, Slot>;
 
   Slot& slot(Generation generation);
   void fold(Values& total, const Values& more) const;
@@ -110,7 +110,7 @@ class Combiner {
   Judge* judge_;
   Listener& listener_;
   std::optional<NodeId> parent_;
-  std::vector<NodeId> children_;
+  HotVector<NodeId> children_;
 
   Generation open_;  // The oldest that has not triggered.
   Slots slots_;
@@ -119,7 +119,7 @@ class Combiner {
   TieOverflows tie_overflows_;
   Standings incoming_;
   PathSummary likely_summary_;
-  std::vector<PathSummaryStream> from_children_;
+  HotVector<PathSummaryStream> from_children_;
   PathSummaryStream to_parent_;
 };
 

@@ -18,7 +18,7 @@ struct Candidate {
 struct Standings {
   static constexpr std::size_t kMaxListed = 4;
 
-  std::vector<Candidate> listed;  // The best estimate first. Never empty.
+  HotVector<Candidate> listed;  // The best estimate first. Never empty.
   // Spans the candidates that did not fit. Their names follow off the path
   // (arrival/tie_overflow.h).
   std::optional<Stamp> tie_overflow;
@@ -55,7 +55,7 @@ class LatestArrival {
     Stamp ready;
   };
 
-  std::vector<Candidate> candidates_;
+  HotVector<Candidate> candidates_;
   std::vector<TieOverflow> tie_overflows_;
   std::optional<LocalTime> runner_up_;
 };

@@ -64,7 +64,7 @@ class Relay {
   std::size_t kept_;
   Post& post_;
   Judge* judge_;
-  std::vector<NodeId> listeners_;
+  HotVector<NodeId> listeners_;
   std::optional<Generation> latest_;
   Generation oldest_{};
   std::deque<std::string> full_pages_;

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/hot_heap.h"
 #include "base/prefetch.h"
 #include "base/slots.h"
 
@@ -19,10 +20,12 @@ class SharedBytes {
 
  public:
   static constexpr std::size_t kMaxBytes = kMaxSlotBytes - sizeof(Owners);
+  // One of up to this length is in the hot heap. Whoever keeps many for long must copy them.
+  static constexpr std::size_t kMostHotBytes = 103;
 
   SharedBytes() = default;
   explicit SharedBytes(std::string_view bytes)
-      : owners_(new (take_slot(sizeof(Owners) + bytes.size())) Owners(1)), key_(key_of(bytes)) {
+      : owners_(new (take(bytes.size())) Owners(1)), key_(key_of(bytes)) {
     // Not std::ranges::copy, which GCC 12 does byte by byte.
     bytes.copy(reinterpret_cast<char*>(owners_ + 1), bytes.size());
   }
@@ -40,8 +43,8 @@ class SharedBytes {
     return *this;
   }
   ~SharedBytes() {
-    if (owners_ != nullptr && owners_->fetch_sub(1, std::memory_order_acq_rel) == 1)
-      free_slot(owners_, sizeof(Owners) + size());
+    if (owners_ == nullptr || owners_->fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+    (size() <= kMostHotBytes ? free_hot : free_slot)(owners_, sizeof(Owners) + size());
   }
 
   [[nodiscard]] std::string_view view() const {
@@ -60,6 +63,9 @@ class SharedBytes {
  private:
   static constexpr std::uint64_t kSizeMask = 0xffff;
 
+  static void* take(std::size_t size) {
+    return (size <= kMostHotBytes ? take_hot : take_slot)(sizeof(Owners) + size);
+  }
   // The last bytes, above the size.
   static std::uint64_t key_of(std::string_view bytes) {
     std::uint64_t tail = 0;

@@ -21,6 +21,21 @@ constexpr std::size_t kJudgedBarriers = 32;
 constexpr double kShareLeftBehind = 0.05;
 constexpr Nanos kUnknownWaitFloorNs = 5 * kMilli;
 
+// Between them, the nodes still note about so many runs for each report,
+constexpr std::uint64_t kRunsInAReport = 256;
+// and so many of each round, if there are enough nodes to thin out at all.
+constexpr std::uint64_t kRunsInARound = 4;
+constexpr std::uint64_t kFewestNodesToThin = 64;
+constexpr std::uint64_t kLongestStride = 64;
+
+// Reports differ in length, and each change goes to all nodes, so it takes a large one.
+std::uint8_t stride_for(std::uint64_t runs, std::uint64_t nodes, std::uint8_t stride) {
+  if (nodes < kFewestNodesToThin) return 1;
+  const std::uint64_t wanted = std::bit_floor(std::clamp<std::uint64_t>(
+      std::min(runs / kRunsInAReport, nodes / kRunsInARound), 1, kLongestStride));
+  return wanted > stride || 4 * wanted < stride || wanted == 1 ? wanted : stride;
+}
+
 bool worth_telling(const Baseline& old, const Baseline& fresh) {
   const Nanos moved_ns =
       std::abs(fresh.median_ns - old.median_ns) + std::abs(fresh.spread_ns - old.spread_ns);
@@ -43,13 +58,14 @@ Runners Runners::decode(ByteReader& in) { return {in.varint(), in.at_most(kMaxNo
 
 [[gnu::hot]] LogHistogram& Series::unreported() {
   for (const float duration_ns : std::span(fresh_ns_).first(std::exchange(fresh_runs_, 0))) {
-    unreported_.add(static_cast<Nanos>(duration_ns));
+    unreported_.add(static_cast<Nanos>(duration_ns), stride_);
   }
   return unreported_;
 }
 
 Typicals::Typicals(const Tree& world, Post& post)
     : post_(post),
+      random_(raw(post.self()) * 0x9e3779b9U + 1),
       nodes_(world.members().size()),
       parent_(world.parent(post.self())),
       children_(world.children(post.self())) {}
@@ -71,6 +87,30 @@ Series* Typicals::heard_of(std::uint64_t id) {
   return series_.size() < kMaxSeries || series_.contains(id) ? &series(id) : nullptr;
 }
 
+void Typicals::refresh(Gauge& gauge) const {
+  const Series& series = *gauge.series_;
+  const Baseline baseline = series.baseline_.value_or(Baseline{});
+  gauge.median_ns_ = baseline.median_ns;
+  gauge.spread_ns_ = baseline.spread_ns;
+  gauge.edition_ = edition_;
+  gauge.has_baseline_ = series.baseline_.has_value();
+  gauge.skips_ %= 2 * series.stride_ - 1;
+}
+
+// Gaps are random, so as not to fall in step with the program's loops or with other nodes.
+[[gnu::hot]] void Typicals::note(Gauge& gauge, Nanos duration_ns) {
+  Series& series = *gauge.series_;
+  if (series.stride_ > 1) gauge.skips_ = random_() % (2U * series.stride_ - 1);
+  add(series, duration_ns);
+}
+
+void Typicals::set_figures(Series& series, const Baseline& baseline, std::uint8_t stride) {
+  if (stride != series.stride_) series.unreported();  // The fresh runs have the old weight.
+  series.baseline_ = baseline;
+  series.stride_ = stride;
+  ++edition_;
+}
+
 void Typicals::list(Series& series) {
   const LocalTime now = post_.now();
   series.born_ = series.born_.value_or(now);
@@ -80,6 +120,7 @@ void Typicals::list(Series& series) {
       std::min(reports.due, now + std::clamp(period_ns, kSoonestReportNs, kLatestReportNs));
   series.listed_ = true;
   reports.unreported.push_back(&series);
+  set_timer();
 }
 
 void Typicals::note_runner(Series& series, NodeId node, std::uint64_t nodes, bool first_run) {
@@ -101,6 +142,7 @@ void Typicals::on_samples(ByteReader& in) {
       later_.due = std::min(later_.due, post_.now() + kLatestForwardNs);
     told->unreported().merge(runs);
   }
+  set_timer();
 }
 
 void Typicals::on_figures(ByteReader& in) {
@@ -109,9 +151,10 @@ void Typicals::on_figures(ByteReader& in) {
   for (ByteReader list(figures); !list.done();) {
     Series* const told = heard_of(list.fixed<std::uint64_t>());
     const Baseline baseline{list.span_ns(), list.span_ns()};
+    const auto stride = static_cast<std::uint8_t>(list.at_most(kLongestStride - 1) + 1);
     if (told == nullptr) continue;
     first = first || !told->baseline_;
-    told->baseline_ = baseline;
+    set_figures(*told, baseline, stride);
   }
   ByteWriter& out = post_.compose(MessageType::figures);
   out.bytes(figures);
@@ -160,11 +203,15 @@ void Typicals::conclude(Series& series, const LogHistogram& runs, const Runners&
       std::max(LogHistogram::kMinRuns, 2 * series.recent_by_.first_runs);
   if (!series.baseline_ && recent.runs() < least_runs) return;
   const Baseline baseline = recent.baseline(series.baseline_.value_or(Baseline{}));
-  if (series.baseline_ && !worth_telling(*series.baseline_, baseline)) return;
-  series.baseline_ = baseline;
+  const std::uint8_t stride =
+      has_gauges_ ? stride_for(runs.runs(), series.recent_by_.first_runs, series.stride_) : 1;
+  if (series.baseline_ && !worth_telling(*series.baseline_, baseline) && stride == series.stride_)
+    return;
+  set_figures(series, baseline, stride);
   out.fixed(series.id_);
   out.zigzag(baseline.median_ns);
   out.zigzag(baseline.spread_ns);
+  out.varint(stride - 1);
 }
 
 void Typicals::on_timer(LocalTime now) {
@@ -196,6 +243,7 @@ void Typicals::on_timer(LocalTime now) {
     }
   }
   under_way.resize(under_way.size() - batch.size());
+  set_timer();
   if (parent_) {
     tell(*parent_, out.view(), first);
   } else if (out.size() > 1) {
@@ -212,28 +260,33 @@ WaitJudge::WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self)
 
 [[gnu::hot]] void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns,
                                      Stalls& stalls) {
-  Series& series = far ? far_ : near_;
-  typicals_.add(series, duration_ns);
-  if (duration_ns <= kFloorNs || !unusual(series, duration_ns)) return;
+  Gauge& gauge = far ? far_ : near_;
+  typicals_.add(gauge, duration_ns);
+  if (duration_ns <= kFloorNs) return;
+  const std::optional<Nanos> typical_ns = exceeded_ns(gauge, duration_ns);
+  if (!typical_ns) return;
   // What a receiver usually takes to acknowledge is part of the typical transit.
-  const Nanos own_ns =
-      std::min(held_up_ns, duration_ns - series.baseline().value_or(Baseline{}).median_ns);
+  const Nanos own_ns = std::min(held_up_ns, duration_ns - *typical_ns);
   if (own_ns > kFloorNs) {
     stalls.add({CauseKind::relay, self_, self_, own_ns});
     duration_ns -= own_ns;
   }
-  judge(series, {CauseKind::message, from, self_, duration_ns}, stalls);
+  judge(gauge, {CauseKind::message, from, self_, duration_ns}, stalls);
 }
 
-[[gnu::hot]] bool WaitJudge::unusual(const Series& series, Nanos duration_ns) {
-  const Baseline baseline = series.baseline().value_or(Baseline{});
-  const Nanos floor_ns = series.baseline() ? kFloorNs : kUnknownWaitFloorNs;
-  return duration_ns > baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2));
+[[gnu::hot]] std::optional<Nanos> WaitJudge::exceeded_ns(Gauge& gauge, Nanos duration_ns) {
+  const std::optional<Baseline> known = typicals_.baseline(gauge);
+  const Baseline baseline = known.value_or(Baseline{});
+  const Nanos floor_ns = known ? kFloorNs : kUnknownWaitFloorNs;
+  if (duration_ns <= baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2)))
+    return std::nullopt;
+  return baseline.median_ns;
 }
 
-[[gnu::hot]] void WaitJudge::judge(const Series& series, Stall stall, Stalls& stalls) {
-  if (!unusual(series, stall.duration_ns)) return;
-  stall.typical_ns = series.baseline().value_or(Baseline{}).median_ns;
+[[gnu::hot]] void WaitJudge::judge(Gauge& gauge, Stall stall, Stalls& stalls) {
+  const std::optional<Nanos> typical_ns = exceeded_ns(gauge, stall.duration_ns);
+  if (!typical_ns) return;
+  stall.typical_ns = *typical_ns;
   stalls.add(stall);
 }
 

@@ -6,12 +6,12 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <random>
 #include <unordered_map>
 #include <vector>
 
 #include "arrival/judge.h"
 #include "arrival/layout.h"
-#include "base/prefetch.h"
 #include "blame/log_histogram.h"
 
 namespace lastin {
@@ -30,11 +30,6 @@ struct Runners {
 class Series {
  public:
   [[nodiscard]] const std::optional<Baseline>& baseline() const { return baseline_; }
-  // What an op uses of it.
-  void prefetch_front() const {
-    prefetch(&baseline_);
-    prefetch(&fresh_ns_);
-  }
 
  private:
   friend class Typicals;
@@ -42,10 +37,11 @@ class Series {
   // Puts the fresh runs into it first.
   LogHistogram& unreported();
 
-  // An op reads these first members anyway, while the histogram has mostly left the cache.
+  // Noting a run needs only these first members, while the histogram has mostly left the cache.
   std::optional<Baseline> baseline_;
   std::uint64_t own_runs_ = 0;  // Since the last report.
   bool listed_ = false;         // For the next report.
+  std::uint8_t stride_ = 1;     // A gauge notes one run in so many.
   std::uint8_t fresh_runs_ = 0;
   std::array<float, 13> fresh_ns_{};
   LogHistogram unreported_;  // Own and children's runs.
@@ -61,6 +57,26 @@ class Series {
   std::unique_ptr<LogHistogram> shifted_;
   Runners shifted_by_;
   LocalTime shifted_since_;
+};
+
+// A series as one kind of op or wait uses it. On a crowded core each further page costs as much as
+// the rest of an op's tracing, so most runs are judged and counted without a look at the series.
+class Gauge {
+ public:
+  explicit Gauge(Series& series) : series_(&series) {}
+
+  // Typicals::baseline() is quicker.
+  [[nodiscard]] const std::optional<Baseline>& baseline() const { return series_->baseline(); }
+
+ private:
+  friend class Typicals;
+
+  Series* series_;
+  Nanos median_ns_ = 0;
+  Nanos spread_ns_ = 0;
+  std::uint32_t edition_ = 0;  // Of the figures that those two are from.
+  bool has_baseline_ = false;
+  std::uint8_t skips_ = 0;  // Runs until the next that is noted.
 };
 
 class WaitJudge;
@@ -80,6 +96,7 @@ class Typicals {
   void set_pace(std::size_t series_at_once, Nanos pause_ns) {
     series_at_once_ = series_at_once;
     later_.pause_ns = pause_ns;
+    has_gauges_ = false;
   }
 
   // The reference stays valid.
@@ -94,8 +111,19 @@ class Typicals {
       if (series.fresh_runs_ == series.fresh_ns_.size()) series.unreported();
       series.fresh_ns_[series.fresh_runs_++] = static_cast<float>(duration_ns);
     } else if ((runs - kAllRuns) % kStride == 0) {
-      series.unreported().add(duration_ns, kStride);
+      series.unreported().add(duration_ns, kStride * series.stride_);
     }
+  }
+  // The same, but of a series that many nodes run often, each notes only some runs.
+  void add(Gauge& gauge, Nanos duration_ns) {
+    if (gauge.edition_ != edition_) refresh(gauge);
+    gauge.skips_ > 0 ? void(--gauge.skips_) : note(gauge, duration_ns);
+  }
+  // Without `split`.
+  std::optional<Baseline> baseline(Gauge& gauge) {
+    if (gauge.edition_ != edition_) refresh(gauge);
+    if (!gauge.has_baseline_) return std::nullopt;
+    return Baseline{gauge.median_ns_, gauge.spread_ns_};
   }
 
   // The runs just added are that node's. Without this, they are this node's own.
@@ -103,7 +131,7 @@ class Typicals {
 
   void on_samples(ByteReader& in);
   void on_figures(ByteReader& in);
-  [[nodiscard]] LocalTime next_timer() const { return std::min(first_.next(), later_.next()); }
+  [[nodiscard]] LocalTime next_timer() const { return timer_; }
   void on_timer(LocalTime now);
 
  private:
@@ -123,12 +151,21 @@ class Typicals {
   };
 
   Series* heard_of(std::uint64_t id);
+  void refresh(Gauge& gauge) const;
+  void note(Gauge& gauge, Nanos duration_ns);
+  void set_figures(Series& series, const Baseline& baseline, std::uint8_t stride);
   void list(Series& series);
+  void set_timer() { timer_ = std::min(first_.next(), later_.next()); }
   void tell(NodeId node, std::string_view message, bool first);
   void follow_shift(Series& series, const LogHistogram& runs, const Runners& by);
   void conclude(Series& series, const LogHistogram& runs, const Runners& by, ByteWriter& out);
 
+  // Most wake-ups need only these two.
+  LocalTime timer_ = LocalTime::never();
+  std::uint32_t edition_ = 1;  // Counts the changes of figures.
   Post& post_;
+  bool has_gauges_ = true;
+  std::minstd_rand random_;
   std::uint64_t nodes_;
   std::optional<NodeId> parent_;
   std::vector<NodeId> children_;
@@ -155,21 +192,20 @@ class WaitJudge final : public Judge {
   }
   // For `held_up_ns` of that time, this node kept the message from coming.
   void carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns, Stalls& stalls);
-  void prefetch_held() const { holds_.prefetch_front(); }
-  void prefetch_carried(bool far) const { (far ? far_ : near_).prefetch_front(); }
 
  private:
   // Waking an idle core can take 100 us on a healthy machine.
   static constexpr Nanos kFloorNs = 250 * kMicro;
 
-  static bool unusual(const Series& series, Nanos duration_ns);
-  static void judge(const Series& series, Stall stall, Stalls& stalls);
+  // The typical time, if that one is unusual.
+  std::optional<Nanos> exceeded_ns(Gauge& gauge, Nanos duration_ns);
+  void judge(Gauge& gauge, Stall stall, Stalls& stalls);
 
   Typicals& typicals_;
   NodeId self_;
-  Series& holds_;
-  Series& near_;
-  Series& far_;
+  Gauge holds_;
+  Gauge near_;
+  Gauge far_;
 };
 
 }  // namespace lastin

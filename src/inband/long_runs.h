@@ -12,7 +12,7 @@ namespace lastin {
 
 class LongRuns {
  public:
-  // Past this, the run with least excess for its age makes way.
+  // Of more than these, those with least excess for their age make way.
   static constexpr std::size_t kMostKept = 256;
 
   // Its excess is positive.
@@ -23,6 +23,9 @@ class LongRuns {
   [[nodiscard]] bool may_lack(Nanos after_ns, Nanos least_excess_ns) const;
 
  private:
+  // Choosing means reading them all, which is not for every slow op to do.
+  static constexpr std::size_t kEvictedAtOnce = 32;
+
   std::vector<Outlier> kept_;
   std::array<Nanos, 64> evicted_until_ns_{};  // By the bit width of their excess.
 };

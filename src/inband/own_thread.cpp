@@ -261,6 +261,7 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   Kind& kind = kind_of(thread, subject);
   Nanos earlier_ns =
       polled_.at > thread.since && polls_ != nullptr ? skip_polling(thread, kind, now) : 0;
+  note_leader();
   notice_unended_ops(thread, kind, now);
   if (only_waited(thread, kind, now)) {
     thread.go_on(delayed_, delayed_.at);
@@ -283,6 +284,7 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
     kind.totals.work_ns += now - thread.since;
   }
   thread.since = now;
+  note_leader();
   return origin;
 }
 
@@ -310,6 +312,7 @@ void OwnThread::resume(const Origin& event, LocalTime now) {
     teams_[raw(event.release.barrier)].come_round(leader_->slot);
   }
   leader_->go_on(event, now);
+  note_leader();
 }
 
 }  // namespace lastin

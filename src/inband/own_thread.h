@@ -50,7 +50,8 @@ class OwnThread {
         polls_(polls),
         age_ns_(age_ns),
         running_(tracer.workers()),
-        threads_{{.origin = start, .since = start.at}} {}
+        threads_{{.origin = start, .since = start.at}},
+        leaders_excess_ns_(start.summary.end.excess_ns) {}
 
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.
@@ -72,7 +73,7 @@ class OwnThread {
   void notice(const Origin& event, bool polled) {
     // No thread can learn of a message without asking for it.
     if (event.release.by == DelayedBy::message && !polled && blocked_.none()) return;
-    if (event.summary.end.excess_ns > leader_->origin.summary.end.excess_ns) delayed_ = event;
+    if (event.summary.end.excess_ns > leaders_excess_ns_) delayed_ = event;
     if (polled) polled_ = event;
   }
 
@@ -137,6 +138,7 @@ class OwnThread {
     LocalTime began;
   };
 
+  void note_leader() { leaders_excess_ns_ = leader_->origin.summary.end.excess_ns; }
   [[nodiscard]] bool was_born_long_after(LocalTime time, LocalTime now) const;
   Thread& caller(std::uint64_t subject, LocalTime now);
   [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
@@ -149,7 +151,7 @@ class OwnThread {
   Tracer& tracer_;
   PollSource polls_;
   AgeSource age_ns_;
-  std::vector<Running> running_;  // By worker.
+  HotVector<Running> running_;  // By worker.
   // The latest op, unless a call has followed it, and when it ended.
   std::pair<Kind*, LocalTime> unfollowed_;
   LocalTime called_{std::numeric_limits<Nanos>::min() / 2};
@@ -160,6 +162,7 @@ class OwnThread {
   Threads blocked_;
   std::list<Thread> threads_;           // The latest caller first.
   Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.
+  Nanos leaders_excess_ns_;             // A copy, since every event is held against it.
   Origin delayed_;  // The latest event with more excess behind it than the leader has,
   Origin polled_;   // and the latest that a thread had asked for too soon.
 };

@@ -8,26 +8,29 @@ namespace lastin {
 
 Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetector& pauses,
                    Post& post)
-    : router_(layout.world(), post),
-      typicals_(layout.world(), post),
-      names_(router_),
+    : typicals_(layout.world(), post),
+      router_(std::make_unique<Router>(layout.world(), post)),
+      names_(std::make_unique<Names>(*router_)),
       start_table_(layout.world(), post),
-      tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
+      tracer_(ring_ops, typicals_, *names_, start_table_.starts(), post.self()),
       totals_(layout.world(), post, tracer_),
-      walker_(tracer_, start_table_.starts(), router_),
-      answerer_(tracer_, router_),
+      walker_(std::make_unique<Walker>(tracer_, start_table_.starts(), *router_)),
+      answerer_(tracer_, *router_),
       pauses_(pauses),
-      shared_(layout, pauses, router_, names_, ring_ops) {}
+      shared_(layout, pauses, *router_, *names_, ring_ops) {}
+
+static_assert(sizeof(Profiler) <= kMaxHotBlockBytes);
 
 void Profiler::occupy_memory() {
   tracer_.ring().occupy_memory();
-  walker_.occupy_memory();
+  walker_->occupy_memory();
 }
 
 Recorder& Profiler::add_recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity,
                                  RecordSink& sink) {
   Recorder& recorder = recorders_.try_emplace(id, id, info, capacity, shared_, sink).first->second;
   shared_.recorders = recorders_.size();
+  is_root_ = true;
   if (stopped_) recorder.stop(*stopped_);
   return recorder;
 }
@@ -38,10 +41,31 @@ Recorder& Profiler::recorder_of(BarrierId id) {
   return found->second;
 }
 
+void Profiler::review() {
+  due_ = std::min(totals_.next_timer(), answerer_.next_timer());
+  totals_idle_ = stopped_ || totals_.idle();
+}
+
+void Profiler::start_totals(LocalTime at, RecordSink* sink) {
+  totals_.start(at, sink);
+  review();
+}
+
+void Profiler::finish_totals() {
+  totals_.finish();
+  review();
+}
+
 bool Profiler::on_message(MessageType type, ByteReader& in) {
+  const bool taken = take(type, in);
+  review();
+  return taken;
+}
+
+bool Profiler::take(MessageType type, ByteReader& in) {
   switch (type) {
     case MessageType::walk:
-      walker_.on_walk(in);
+      walker_->on_walk(in);
       return true;
     case MessageType::fragment: {
       const Fragment fragment = Fragment::decode(in, from_walkers_, likely_summary_);
@@ -49,13 +73,13 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       return true;
     }
     case MessageType::forwarded:
-      router_.forward(in);
+      router_->forward(in);
       return true;
     case MessageType::name_query:
-      names_.on_query(in);
+      names_->on_query(in);
       return true;
     case MessageType::name:
-      names_.on_name(in);
+      names_->on_name(in);
       for (auto& [id, recorder] : recorders_) recorder.advance();
       return true;
     case MessageType::totals:
@@ -94,9 +118,11 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
 }
 
 void Profiler::on_timer(LocalTime now) {
+  if (now < next_timer()) return;
   typicals_.on_timer(now);
   totals_.on_timer(now);
   answerer_.on_timer(now);
+  review();
   if (shared_.due <= now) hurry();
   if (shared_.answers_due > now) return;
   shared_.answers_due = LocalTime::never();
@@ -112,12 +138,12 @@ void Profiler::hurry() {
 
 void Profiler::stop(const std::string& reason) {
   stopped_ = reason;
+  review();
   for (auto& [id, recorder] : recorders_) recorder.stop(reason);
 }
 
-bool Profiler::idle() const {
-  return (stopped_ || totals_.idle()) &&
-         std::ranges::all_of(recorders_, [](const auto& entry) { return entry.second.idle(); });
+bool Profiler::records_idle() const {
+  return std::ranges::all_of(recorders_, [](const auto& entry) { return entry.second.idle(); });
 }
 
 void Profiler::pass_over_lost_walks(const std::string& failure) {

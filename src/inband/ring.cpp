@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace lastin {
 
 // Reserved memory costs nothing until it is used, and nothing is ever copied on an op's path.

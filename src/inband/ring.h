@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "record/path_summary.h"
 
 namespace lastin {
@@ -57,7 +56,7 @@ struct RingEntry {
   std::uint8_t far_walks = 0;  // Of barriers whose walks had crossed several others to get here.
   std::uint32_t arrived = 0;   // The generations whose walks may start here.
   Release release;
-  PathSummary summary;  // Up to and including this op.
+  KeptSummary summary;  // Up to and including this op.
 };
 
 class Ring {
@@ -72,7 +71,6 @@ class Ring {
     const OpId id{++count_};
     if (entries_.size() < capacity_) grow();
     RingEntry& entry = entries_[index_of(id)];
-    prefetch_next();
     if (entry.arrived > 0) keep_arrival(entry);
     entry.id = id;
     entry.arrived = 0;
@@ -80,9 +78,8 @@ class Ring {
     return entry;
   }
   // The next entry was last used a whole ring ago.
-  void prefetch_next() const {
-    if (const std::size_t next = count_ & (capacity_ - 1); next < entries_.size())
-      prefetch(&entries_[next]);
+  [[nodiscard]] const RingEntry* next() const {
+    return entries_.data() + (count_ & (capacity_ - 1));
   }
   // This node has arrived at that many more generations that have yet to trigger, or fewer. Each
   // one's arrival stays until then, and for as long again.

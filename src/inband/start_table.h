@@ -3,8 +3,6 @@
 // that get none, so the root of a slow barrier with such outsiders tells them down the world tree.
 #pragma once
 
-#include <map>
-
 #include "arrival/layout.h"
 #include "arrival/post.h"
 #include "record/path_summary.h"
@@ -33,7 +31,7 @@ class StartTable {
   NodeId root_;
   std::vector<NodeId> children_;
   GenerationStarts starts_;
-  std::map<BarrierId, GenerationStarts::iterator> of_barrier_;
+  HotMap<BarrierId, GenerationStarts::iterator> of_barrier_;
 };
 
 }  // namespace lastin

@@ -3,15 +3,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "blame/cause.h"
 
 namespace lastin {
 namespace {
 
+// Of its first members, which every run needs.
+constexpr std::size_t kUsualKindBytes = 304;
+
 // Of an unusual run that its kind has yet to count.
-Outlier outlier_of(const RingEntry& run, NodeId node) {
+Outlier outlier_of(const RingEntry& run, const PathPosition& end, NodeId node) {
   const Stall what{CauseKind::op, node, node, run.duration_ns, run.typical_ns};
-  Outlier outlier{what, run.kind->id, run.id, run.summary.end};
+  Outlier outlier{what, run.kind->id, run.id, end};
   if (excess_ns(what) >= kLeastJudgedNs) outlier.number = run.kind->ended_runs() + 1;
   return outlier;
 }
@@ -42,6 +46,13 @@ std::shared_ptr<T> kept(T value) {
           envelope.held_up_ns(transit_ns)};
 }
 
+[[gnu::hot]] void OpFootprint::prefetch_all() const {
+  prefetch(entry);
+  prefetch(kind, kUsualKindBytes);
+  prefetch(tracer, sizeof(Tracer) - sizeof(RecentMail));
+  prefetch(holder, sizeof(Tracer::Holder));
+}
+
 Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
                const GenerationStarts& starts, NodeId self)
     : typicals_(typicals),
@@ -49,27 +60,26 @@ Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
       starts_(starts),
       self_(self),
       ring_(ring_ops),
-      evictions_(self),
-      parked_(2 * ring_ops, starts, evictions_) {}
+      seldom_(std::make_unique<Seldom>(ring_ops, starts, self)) {}
 
 Kind& Tracer::kind(std::string_view name, std::string_view source) {
   return kind(kind_id(name), Label(name, source));
 }
 
 Kind& Tracer::kind(KindId id, const Label& label) {
-  const auto [entry, fresh] = kinds_.try_emplace(id, id, label, typicals_, self_);
+  const auto [entry, fresh] = seldom_->kinds.try_emplace(id, id, label, typicals_, self_);
   if (fresh) names_.define(raw(id), label);
   return entry->second;
 }
 
 const Kind* Tracer::find_kind(KindId id) const {
-  const auto found = kinds_.find(id);
-  return found == kinds_.end() ? nullptr : &found->second;
+  const auto found = seldom_->kinds.find(id);
+  return found == seldom_->kinds.end() ? nullptr : &found->second;
 }
 
 Kind* Tracer::kind_ended_by(const Origin& origin) {
   const RingEntry* entry = origin.ends_op() ? ring_.find(origin.release.from.op) : nullptr;
-  return entry != nullptr ? &kinds_.at(entry->kind->id) : nullptr;
+  return entry != nullptr ? &seldom_->kinds.at(entry->kind->id) : nullptr;
 }
 
 Kind& Tracer::unjudged(std::string_view name) {
@@ -86,7 +96,7 @@ Origin Tracer::as_op(Origin origin, Post& post) {
 
 void Tracer::add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) {
   for (const Stall& stall : stalls.all()) {
-    summary.add({stall, {}, before, summary.end}, starts_, &evictions_);
+    add_outlier({stall, {}, before, summary.end}, summary);
   }
 }
 
@@ -113,8 +123,8 @@ void Tracer::add_stalls(const Stalls& up, const Stalls& down, Origin& origin) {
 
 Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
                       Nanos earlier_ns) {
-  const RingEntry& entry = add_link(kind, kind.waits, ready, nullptr, {}, began, ended, earlier_ns);
-  return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
+  PathSummary summary = add_link(kind, kind.waits, ready, nullptr, {}, began, ended, earlier_ns);
+  return {{DelayedBy::event, {self_, ring_.newest()}}, ended, 0, std::move(summary)};
 }
 
 Origin Tracer::record_so_far(Kind& kind, const Origin& ready, LocalTime began, LocalTime now) {
@@ -125,17 +135,16 @@ Origin Tracer::record_so_far(Kind& kind, const Origin& ready, LocalTime began, L
 }
 
 Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, LocalTime now) {
-  const RingEntry& entry = add_link(kind, judge, ready, nullptr, {}, now, now);
-  return {{DelayedBy::event, {self_, entry.id}}, now, 0, entry.summary};
+  PathSummary summary = add_link(kind, judge, ready, nullptr, {}, now, now);
+  return {{DelayedBy::event, {self_, ring_.newest()}}, now, 0, std::move(summary)};
 }
 
-// In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
 [[gnu::hot]] void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready,
                                     LocalTime began, LocalTime ended) {
-  prefetch(&kind);
+  ready.summary.prefetch_outliers();
   alone_.first = nullptr;
   Origin& end = end_on(worker);
-  prefetch_for(worker, kind, ready);
+  prefetch(ring_.next());
   Holder& holder = holders_[worker];
   end.release.by = DelayedBy::event;
   try {
@@ -144,27 +153,14 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
     const Nanos queued_ns = began - ready.at;
     if (hog && queued_ns <= std::ranges::min(kind.queued_ns) + WorkerLog::kLeastCostNs) hog.reset();
     if (!hog) kind.queued_ns = {kind.queued_ns[1], queued_ns};
-    const RingEntry& entry = add_link(kind, kind.waits, ready, &holder, hog, began, ended);
-    end.release.from = {self_, entry.id};
-    end.summary = entry.summary;
+    end.summary = add_link(kind, kind.waits, ready, &holder, hog, began, ended);
+    end.release.from = {self_, ring_.newest()};
   } catch (...) {
     end.at = ended;
     throw;
   }
   holder.began = began;
   end.at = ended;
-}
-
-[[gnu::hot]] void Tracer::prefetch_for(std::size_t worker, const Kind& kind,
-                                       const Origin& ready) const {
-  ready.summary.prefetch_outliers();
-  prefetch(&holders_[worker]);
-  ring_.prefetch_next();
-  prefetch(&starts_);
-  prefetch(&typicals_);
-  kind.durations.prefetch_front();
-  kind.waits.prefetch_held();
-  if (ready.release.by == DelayedBy::message) kind.waits.prefetch_carried(ready.far);
 }
 
 [[gnu::hot]] Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
@@ -178,9 +174,9 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready,
-                                               Holder* holder, std::optional<Hog> hog,
-                                               LocalTime began, LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] PathSummary Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready,
+                                          Holder* holder, std::optional<Hog> hog, LocalTime began,
+                                          LocalTime ended, Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -192,7 +188,7 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   bool by_worker = false;
   bool only_reordered = false;
   const PathSummary& before = !queued             ? ready.summary
-                              : holder->as_holder ? holder->as_holder->summary
+                              : holder->as_holder ? *holder->as_holder
                                                   : holder->end.summary;
   if (queued) {
     const Nanos lead_ns = ready_excess_ns - before.end.excess_ns;
@@ -220,35 +216,34 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
 
   RingEntry& entry = ring_.add();
   const auto fill_by_worker = [&](RingEntry& link) {
-    fill(link, kind, holder->end, before, held, {}, began, ended);
+    PathSummary summary = fill(link, kind, holder->end, before, held, {}, began, ended);
     link.release.by = DelayedBy::worker;
+    return summary;
   };
-  if (by_worker) {
-    fill_by_worker(entry);
-  } else {
-    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
-  }
+  PathSummary summary =
+      by_worker ? fill_by_worker(entry)
+                : fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   if (only_reordered) {
     auto link = kept(RingEntry{entry.id});
-    fill_by_worker(*link);
+    holder->as_holder = fill_by_worker(*link);
     WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
-    all.as_holder = holder->as_holder = std::move(link);
+    all.as_holder = std::move(link);
     entry.release.stalls = kept(std::move(all));
   } else if (holder != nullptr) {
     holder->as_holder.reset();
   }
-  if (!kind.judged) return entry;
+  if (!kind.judged) return summary;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
-    long_runs_.add(outlier_of(entry, self_));
+    seldom_->long_runs.add(outlier_of(entry, summary.end, self_));
   }
   typicals_.add(kind.durations, entry.duration_ns + earlier_ns);
-  if (!kind.durations.baseline())
+  if (entry.typical_ns == RingEntry::kUnknown)
     kind.early_ns[kind.early_runs++ % kind.early_ns.size()] = static_cast<float>(entry.duration_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
   ++kind.totals.runs;
   count_work(kind, had_op ? holder->end.at : last_end_.value_or(began), began, ended);
-  return entry;
+  return summary;
 }
 
 [[gnu::hot]] void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began,
@@ -258,21 +253,20 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
-[[gnu::hot]] void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin,
-                               const PathSummary& summary, const Stalls& stalls,
-                               const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
-                               Nanos earlier_ns) {
+[[gnu::hot]] PathSummary Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin,
+                                      PathSummary summary, const Stalls& stalls,
+                                      const std::optional<Hog>& hog, LocalTime began,
+                                      LocalTime ended, Nanos earlier_ns) {
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
   entry.release = origin.release;
-  entry.summary = summary;
-  ++entry.summary.end.depth;
-  entry.summary.end.at_ns += entry.wait_ns;
-  if (!stalls.all().empty() || hog) add_wait(stalls, hog, entry);
-  entry.summary.end.at_ns += entry.duration_ns;
+  ++summary.end.depth;
+  summary.end.at_ns += entry.wait_ns;
+  if (!stalls.all().empty() || hog) add_wait(stalls, hog, entry, summary);
+  summary.end.at_ns += entry.duration_ns;
 
-  const std::optional<Baseline>& baseline = kind.durations.baseline();
+  const std::optional<Baseline> baseline = typicals_.baseline(kind.durations);
   entry.typical_ns = baseline ? baseline->median_ns : RingEntry::kUnknown;
   entry.unusual = baseline && baseline->unusual(entry.duration_ns);
   if (baseline && earlier_ns > 0) {
@@ -280,7 +274,9 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
     entry.typical_ns = std::max<Nanos>(baseline->median_ns - earlier_ns, 1);
     entry.unusual = baseline->unusual(entry.duration_ns - entry.typical_ns + baseline->median_ns);
   }
-  if (entry.unusual) entry.summary.add(outlier_of(entry, self_), starts_, &evictions_);
+  if (entry.unusual) add_outlier(outlier_of(entry, summary.end, self_), summary);
+  entry.summary.keep(summary);
+  return summary;
 }
 
 std::optional<Nanos> Tracer::path_time_ns(LocalTime time) const {
@@ -316,7 +312,7 @@ std::optional<Outlier> Tracer::unended_run(const Kind& kind, LocalTime now) cons
 }
 
 void Tracer::take_totals(TotalsWindow& window) {
-  for (auto& [id, kind] : kinds_) {
+  for (auto& [id, kind] : seldom_->kinds) {
     if (kind.totals.runs == 0) continue;
     OpTotals& row = window.rows.emplace_back(std::exchange(kind.totals, {}));
     kind.taken_runs += row.runs;
@@ -329,12 +325,13 @@ void Tracer::take_totals(TotalsWindow& window) {
   if (window.rows.empty()) window = {window.from_ns, window.to_ns, {{}}, {{self_}}, {{}}};
 }
 
-void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry) {
-  add_outliers(stalls, entry.release.from.op, entry.summary);
+void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry,
+                      PathSummary& summary) {
+  add_outliers(stalls, entry.release.from.op, summary);
   if (hog) {
     const Stall what{CauseKind::op, self_, self_, hog->cost_ns};
-    entry.summary.add({what, hog->kind, entry.id, entry.summary.end}, starts_, &evictions_);
-    ++entry.summary.end.depth;  // It is a link of its own in the chain.
+    add_outlier({what, hog->kind, entry.id, summary.end}, summary);
+    ++summary.end.depth;  // It is a link of its own in the chain.
   }
   WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
   all.rest.add(stalls);

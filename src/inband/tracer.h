@@ -34,7 +34,7 @@ class BranchExcess {
 };
 
 // A named kind of op, as one node knows it.
-struct Kind {
+struct alignas(64) Kind {
   // Kinds of one name are released alike, and share their typical waits.
   Kind(KindId kind, const Label& name, Typicals& typicals, NodeId self)
       : id(kind),
@@ -44,30 +44,41 @@ struct Kind {
 
   KindId id;
   bool judged = true;  // False for stretches of work that have no typical duration.
-  Series& durations;
+  bool has_run = false;
+  Gauge durations;
   WaitJudge waits;
   BranchExcess precondition_excess;
   BranchExcess worker_excess;
   std::array<Nanos, 2> queued_ns{};  // Of its latest runs that met no hog.
+  OpTotals totals;                   // Since they were last taken.
+  std::uint64_t followed_runs = 0;   // Those that ended just as a thread made a call.
+  // Most runs need none of the rest.
+  Label label;
   // Where on the path its first and latest runs ended that were too short to get a link.
   std::optional<std::pair<Nanos, Nanos>> unlinked_ns;
-  bool has_run = false;
-  OpTotals totals;  // Since they were last taken.
-  Label label;
   std::uint64_t taken_runs = 0;
   // Its latest runs that had no baseline, by their count, which are all that it can be held against
   // if no other node runs it.
   std::array<float, 8> early_ns{};
   std::uint64_t early_runs = 0;
-  // These for OwnThread: the latest thread that needed wait() to learn of one of its runs, the
-  // count of runs then and up to which it can be expected to do so again, and how many runs ended
-  // just as a thread made a call.
+  // These for OwnThread: the latest thread that needed wait() to learn of one of its runs, and the
+  // count of runs then and up to which it can be expected to do so again.
   std::uint64_t waiter = 0;
   std::uint64_t waited_run = 0;
   std::uint64_t awaited_until_run = 0;
-  std::uint64_t followed_runs = 0;
 
   [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }
+};
+
+// What the end of an op touches. It need not be valid any more.
+struct OpFootprint {
+  const Kind* kind = nullptr;
+  const RingEntry* entry = nullptr;
+  const void* tracer = nullptr;
+  const void* holder = nullptr;
+
+  // So that the waits for all of it overlap.
+  void prefetch_all() const;
 };
 
 // Why, and when, something happened on this node. Events pass it on to whatever they release.
@@ -126,8 +137,8 @@ class Tracer {
     count_work(kind, last_end_.value_or(began), began, ended);
   }
   // Optional, and of use only with several workers: tells of an op that may keep one to itself.
-  void begin_on(std::size_t worker, const Kind& kind, LocalTime now) {
-    worker_log_.begin(worker, kind.id, kind.durations.baseline(), now);
+  void begin_on(std::size_t worker, Kind& kind, LocalTime now) {
+    worker_log_.begin(worker, kind.id, typicals_.baseline(kind.durations), now);
   }
   // In its place, on a node with one worker.
   void begin_alone(const Kind& kind, LocalTime now) { alone_ = {&kind, now}; }
@@ -135,8 +146,9 @@ class Tracer {
   // throws.
   void record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
                  LocalTime ended);
-  // Starts to fetch what record_on() reaches through this and its arguments.
-  void prefetch_for(std::size_t worker, const Kind& kind, const Origin& ready) const;
+  [[nodiscard]] OpFootprint footprint_of(std::size_t worker, const Kind& kind) const {
+    return {&kind, ring_.next(), this, &holders_[worker]};
+  }
   // The end of the worker's latest op.
   Origin& end_on(std::size_t worker) {
     if (worker >= holders_.size()) holders_.resize(worker + 1);
@@ -171,10 +183,10 @@ class Tracer {
   Typicals& typicals() { return typicals_; }
   Ring& ring() { return ring_; }
   // Of a millisecond's excess or more.
-  [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
-  [[nodiscard]] const Evictions& evictions() const { return evictions_; }
+  [[nodiscard]] const LongRuns& long_runs() const { return seldom_->long_runs; }
+  [[nodiscard]] const Evictions& evictions() const { return seldom_->evictions; }
   // Only node 0 has any.
-  ParkedOutliers& parked() { return parked_; }
+  ParkedOutliers& parked() { return seldom_->parked; }
   // The kind's oldest run that has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> unended_run(const Kind& kind, LocalTime now) const;
   // With several workers: the same for every op that has one, with only its kind and times.
@@ -182,42 +194,56 @@ class Tracer {
   [[nodiscard]] std::size_t workers() const { return holders_.size(); }
 
  private:
+  friend struct OpFootprint;
+
   // The op that last had a worker.
   struct Holder {
     LocalTime began;
     Origin end;
-    LocalTime busy_since;                        // The worker's queue has not been empty since.
-    std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
+    LocalTime busy_since;                  // The worker's queue has not been empty since.
+    std::optional<PathSummary> as_holder;  // Of the link of that name in WaitStalls.
   };
 
+  // What most ops do not need.
+  struct Seldom {
+    Seldom(std::size_t ring_ops, const GenerationStarts& starts, NodeId self)
+        : evictions(self), parked(2 * ring_ops, starts, evictions) {}
+
+    Evictions evictions;
+    ParkedOutliers parked;
+    std::unordered_map<KindId, Kind> kinds;
+    LongRuns long_runs;
+  };
+
+  void add_outlier(const Outlier& outlier, PathSummary& summary) {
+    summary.add(outlier, starts_, &seldom_->evictions);
+  }
   // Nothing until an op has ended on a worker.
   [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
-  // `holder` is null if the op needed no worker.
-  const RingEntry& add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
-                            std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                            Nanos earlier_ns = 0);
-  // Sets all but the id. `stalls` are those of the wait.
-  void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
-            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
-            Nanos earlier_ns = 0);
+  // Adds the ring's newest entry, and returns its summary. `holder` is null if the op needed no
+  // worker.
+  PathSummary add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
+                       std::optional<Hog> hog, LocalTime began, LocalTime ended,
+                       Nanos earlier_ns = 0);
+  // Sets all but the id, and returns the summary. `stalls` are those of the wait.
+  PathSummary fill(RingEntry& entry, Kind& kind, const Origin& origin, PathSummary summary,
+                   const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
+                   LocalTime ended, Nanos earlier_ns = 0);
   void count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended);
-  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry);
+  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry,
+                PathSummary& summary);
 
   Typicals& typicals_;
   Names& names_;
   const GenerationStarts& starts_;
   NodeId self_;
   Ring ring_;
-  std::vector<Holder> holders_;
+  HotVector<Holder> holders_;
   std::optional<LocalTime> last_end_;
   std::pair<const Kind*, LocalTime> alone_;  // The op that has the only worker, if any has.
   WorkerLog worker_log_;
-  // Most ops need none of the rest.
-  Evictions evictions_;
-  ParkedOutliers parked_;
   PathSummary likely_summary_;
-  std::unordered_map<KindId, Kind> kinds_;
-  LongRuns long_runs_;
+  std::unique_ptr<Seldom> seldom_;
   RecentMail mail_;
 };
 

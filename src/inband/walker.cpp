@@ -27,7 +27,7 @@ std::size_t links_of(const RingEntry& entry) {
 
 std::uint64_t run_number_of(const RingEntry& entry) {
   if (!entry.unusual || entry.duration_ns - entry.typical_ns < kLeastJudgedNs) return 0;
-  const std::vector<Outlier> outliers = entry.summary.outliers();
+  const std::vector<Outlier> outliers = entry.summary.whole().outliers();
   return outliers.empty() ? 0 : outliers.back().number;
 }
 
@@ -70,7 +70,7 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
     link.typical_ns = baseline->median_ns;
     link.unusual = baseline->unusual(entry.duration_ns);
   }
-  walk.summary = entry.summary;
+  walk.summary = entry.summary.whole();
   if (release.stalls && release.stalls->hog) {
     // The hog stands between the op and what released it, for the time that it cost.
     const Hog& hog = *release.stalls->hog;

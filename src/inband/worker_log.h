@@ -54,7 +54,7 @@ class WorkerLog {
   [[nodiscard]] LocalTime began_at(std::uint64_t turn) const { return begins_[turn % kKeptBegins]; }
   [[nodiscard]] std::uint64_t turns_until(LocalTime time) const;
 
-  std::vector<Worker> workers_;
+  HotVector<Worker> workers_;
   std::vector<LocalTime> begins_;  // A ring.
   std::uint64_t turns_ = 0;
 };

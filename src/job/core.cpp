@@ -115,7 +115,7 @@ void Core::on_start(LocalTime at) {
       RecordSink* const sink = config_.self == NodeId{0} ? &host_.sink() : nullptr;
       if (sink != nullptr) sink->add_totals(TotalsWindow::of_set_up(host_.since_launch_ns()));
       start_origin_ = run_start_.origin(profiler_->tracer(), at);
-      profiler_->totals().start(at - run_start_.late_ns(), sink);
+      profiler_->start_totals(at - run_start_.late_ns(), sink);
     });
   }
   on_started();
@@ -138,7 +138,7 @@ void Core::on_half_lingered() {
 }
 
 void Core::on_work_done() {
-  if (!draining_) guard([&] { profiler_->totals().finish(); });
+  if (!draining_) guard([&] { profiler_->finish_totals(); });
 }
 
 bool Core::drain() {

@@ -24,7 +24,7 @@ std::optional<PathSummary> ParkedOutliers::find(Nanos parked_ns) const {
   const std::deque<Parked>& list = is_recent ? recent_ : thinned_;
   const auto after = std::ranges::upper_bound(list, parked_ns, {}, &Parked::at_ns);
   if (after == list.begin()) return std::nullopt;
-  found.outliers_ = std::prev(after)->outliers;
+  found.outliers_ = SharedBytes(std::prev(after)->outliers);
   return found;
 }
 
@@ -36,7 +36,7 @@ void ParkedOutliers::park(PathSummary& summary) {
   for (const Outlier& outlier : own.outliers) whole->add(outlier, starts_, &evictions_);
   summary.parked_ns = std::max(summary.end.at_ns, recent_.empty() ? 1 : recent_.back().at_ns + 1);
   summary.outliers_ = {};
-  recent_.push_back({summary.parked_ns, std::move(whole->outliers_)});
+  recent_.push_back({summary.parked_ns, std::string(whole->outliers_.view())});
   if (++parkings_ % (capacity_ / 4 + 1) == 0) {
     std::swap(past_starts_ns_[0], past_starts_ns_[1]);
     // A barrier that has yet to trigger began with the run.
@@ -52,7 +52,7 @@ void ParkedOutliers::thin_out(Parked oldest) {
   if (!thinned_.empty() && stand_for(oldest, thinned_.back())) return;
   thinned_.push_back(std::move(oldest));
   if (thinned_.size() <= capacity_) return;
-  const Contents forgotten = Contents::decode(thinned_.front().outliers.view());
+  const Contents forgotten = Contents::decode(thinned_.front().outliers);
   most_forgotten_ns_ = std::max(most_forgotten_ns_, forgotten.largest_after_ns(-1));
   thinned_.pop_front();
 }
@@ -60,8 +60,8 @@ void ParkedOutliers::thin_out(Parked oldest) {
 // The two need not be of one path, so `kept` is left with only what both have. False if a
 // generation that is still open would then lack its cause on either.
 bool ParkedOutliers::stand_for(const Parked& later, Parked& kept) const {
-  const Contents theirs = Contents::decode(later.outliers.view());
-  const Contents before = Contents::decode(kept.outliers.view());
+  const Contents theirs = Contents::decode(later.outliers);
+  const Contents before = Contents::decode(kept.outliers);
   Contents common = before;
   const std::size_t dropped = std::erase_if(common.outliers, [&](const Outlier& one) {
     return std::ranges::none_of(theirs.outliers,
@@ -77,7 +77,7 @@ bool ParkedOutliers::stand_for(const Parked& later, Parked& kept) const {
       return false;
     }
   }
-  if (dropped > 0) kept.outliers = common.fit({}, nullptr);
+  if (dropped > 0) kept.outliers = common.fit({}, nullptr).view();
   return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <string>
 
 #include "record/path_summary.h"
 
@@ -27,7 +28,7 @@ class ParkedOutliers {
   using Contents = PathSummary::Contents;
   struct Parked {
     Nanos at_ns = 0;
-    SharedBytes outliers;  // With those that its path had parked before.
+    std::string outliers;  // With those that its path had parked before.
   };
 
   // Nothing if they have been forgotten.

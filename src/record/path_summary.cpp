@@ -24,7 +24,7 @@ constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
 // stream, zero means "as before", and what exceeds this counts the first words that are.
 constexpr std::uint64_t kLongestWhole = PathSummary::kMaxBytes + 1;
 constexpr std::size_t kWordBytes = 8;
-constexpr std::size_t kMostBriefBytes = PathSummary::kMaxBytes / 2;
+constexpr std::size_t kUsualOutlierBytes = 24;
 
 std::size_t common_words(std::string_view a, std::string_view b) {
   const std::size_t most = std::min(a.size(), b.size()) / kWordBytes;
@@ -123,7 +123,7 @@ bool can_sum(const Outlier& earlier, const Outlier& later, const GenerationStart
                 starts, first_ns, sum.end.at_ns);
 }
 
-bool sum_two(std::vector<Outlier>& list, const GenerationStarts& starts) {
+bool sum_two(HotVector<Outlier>& list, const GenerationStarts& starts) {
   for (auto later = list.begin(); later != list.end(); ++later) {
     // A chain that folds here shows the newest link's own outliers, which must not count twice.
     if (later->end.depth + 1 >= list.back().end.depth) break;
@@ -138,7 +138,7 @@ bool sum_two(std::vector<Outlier>& list, const GenerationStarts& starts) {
 }
 
 // Whether it is the largest since some start.
-bool needed(const Outlier& outlier, const std::vector<Outlier>& list,
+bool needed(const Outlier& outlier, const HotVector<Outlier>& list,
             const GenerationStarts& starts) {
   const auto own_ns = [&](Nanos at_ns) { return excess_after_ns(outlier, at_ns); };
   const auto others_ns = [&](Nanos at_ns) {
@@ -154,7 +154,7 @@ bool needed(const Outlier& outlier, const std::vector<Outlier>& list,
 }
 
 // Whether it would be needed if a generation had begun just before it.
-bool may_be_needed(const Outlier& outlier, const std::vector<Outlier>& list,
+bool may_be_needed(const Outlier& outlier, const HotVector<Outlier>& list,
                    const GenerationStarts& starts) {
   const bool young = list.back().end.at_ns - outlier.end.at_ns <= kYoungNs;
   if (!starts.some_unknown && !(starts.some_come_late && young)) return false;
@@ -261,7 +261,7 @@ PathSummary::Contents PathSummary::Contents::decode(std::string_view bytes) try 
   if (bytes.empty()) return {};
   ByteReader in(bytes);
   Contents all{{}, {decode_loss(in), decode_loss(in)}};
-  all.outliers.reserve(kMaxOutliers + 1);
+  all.outliers.reserve(std::min(bytes.size() / kUsualOutlierBytes, kMaxOutliers) + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
     Outlier& one = all.outliers.emplace_back(decode_culprit(in));
     one.op = in.id<OpId>();
@@ -317,6 +317,11 @@ SharedBytes PathSummary::Contents::fit(const GenerationStarts& starts, Evictions
   return SharedBytes(out.view());
 }
 
+std::vector<Outlier> PathSummary::outliers() const {
+  const Contents all = contents();
+  return {all.outliers.begin(), all.outliers.end()};
+}
+
 Nanos PathSummary::Contents::largest_after_ns(Nanos at_ns) const {
   Nanos most_ns = 0;
   for (const Outlier& one : outliers) most_ns = std::max(most_ns, excess_after_ns(one, at_ns));
@@ -353,7 +358,7 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
 void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns) {
   Contents all = contents();
   std::ranges::replace(all.losses, loss, eviction.earlier);
-  std::vector<Outlier>& list = all.outliers;
+  HotVector<Outlier>& list = all.outliers;
   if (const Outlier& back = eviction.outlier; back.end.at_ns > since_ns) {
     const auto later = [&](const Outlier& one) { return one.end.at_ns > back.end.at_ns; };
     list.insert(std::ranges::find_if(list, later), back);
@@ -390,7 +395,7 @@ void PathSummary::recall(const Evictions& evictions, Nanos since_ns) {
 }
 
 [[gnu::hot]] bool PathSummary::is_brief(std::size_t outlier_bytes) const {
-  return outlier_bytes <= (parked_ns != 0 ? kMostBriefBytes : 0);
+  return outlier_bytes <= (parked_ns != 0 ? SharedBytes::kMostHotBytes : 0);
 }
 
 [[gnu::hot]] void PathSummary::encode(ByteWriter& out) const {
@@ -408,6 +413,26 @@ PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
   const std::uint64_t form = summary.decode_head(in);
   if (form > kLongestWhole) throw Malformed("a summary is too long");
   if (form > 1) summary.take_outliers(in.bytes(form - 1), likely);
+  return summary;
+}
+
+[[gnu::hot]] void KeptSummary::keep(const PathSummary& summary) {
+  const std::string_view bytes = summary.outliers_.view();
+  end = summary.end;
+  parked_ns_ = summary.parked_ns;
+  few_bytes_ = bytes.size() <= few_.size() ? bytes.copy(few_.data(), bytes.size()) : 0;
+  if (bytes.size() > few_.size()) {
+    many_ = summary.outliers_;
+  } else {
+    many_ = {};
+  }
+}
+
+PathSummary KeptSummary::whole() const {
+  PathSummary summary;
+  summary.end = end;
+  summary.parked_ns = parked_ns_;
+  summary.outliers_ = few_bytes_ > 0 ? SharedBytes({few_.data(), few_bytes_}) : many_;
   return summary;
 }
 

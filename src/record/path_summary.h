@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/hot_heap.h"
 #include "base/shared_bytes.h"
 #include "record/record.h"
 
@@ -76,7 +77,7 @@ struct Outlier {
 };
 
 // Where on the path each barrier's open generation began.
-struct GenerationStarts : std::multiset<Nanos> {
+struct GenerationStarts : std::multiset<Nanos, std::less<>, HotAllocator<Nanos>> {
   using multiset::multiset;
   // This node hears of some only after a while, so any recent place may be a start too.
   bool some_come_late = false;
@@ -141,7 +142,7 @@ class PathSummary {
 
   [[nodiscard]] bool has_outliers() const { return !outliers_.view().empty(); }
   // Oldest first. It decodes them, which few ops need: most only pass the bytes on.
-  [[nodiscard]] std::vector<Outlier> outliers() const { return contents().outliers; }
+  [[nodiscard]] std::vector<Outlier> outliers() const;
   // Nothing unless something after `at_ns` may have been evicted that is larger than all that is
   // kept there.
   [[nodiscard]] std::optional<Loss> loss_after(Nanos at_ns) const {
@@ -169,11 +170,12 @@ class PathSummary {
   }
 
  private:
+  friend class KeptSummary;
   friend class ParkedOutliers;
   friend class PathSummaryStream;
 
   struct Contents {
-    std::vector<Outlier> outliers;
+    HotVector<Outlier> outliers;
     std::array<Loss, 2> losses;  // By size, the large ones first.
 
     [[nodiscard]] Nanos largest_after_ns(Nanos at_ns) const;
@@ -194,7 +196,23 @@ class PathSummary {
   [[nodiscard]] bool is_brief(std::size_t outlier_bytes) const;
   void take_outliers(std::string_view bytes, PathSummary& likely);
 
-  SharedBytes outliers_;  // Encoded. Every entry of a ring may have its own.
+  SharedBytes outliers_;  // Encoded.
+};
+
+// A summary that is kept for long, and seldom read. It holds a few outliers in itself, so that
+// writing it touches no other memory.
+class KeptSummary {
+ public:
+  PathPosition end;
+
+  void keep(const PathSummary& summary);
+  [[nodiscard]] PathSummary whole() const;
+
+ private:
+  Nanos parked_ns_ = 0;
+  SharedBytes many_;
+  std::uint8_t few_bytes_ = 0;
+  std::array<char, SharedBytes::kMostHotBytes> few_{};
 };
 
 // One end of an ordered, lossless stream of summaries. Outliers are most of a message, and the

@@ -99,6 +99,70 @@ TEST(Typicals, ASeriesWithNoBaselineDoesNotHurryTheOthers) {
   EXPECT_EQ(known.baseline().value().median_ns, 900);
 }
 
+// Each node runs one op 40 times a second.
+class ManyRunners : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kNodes = 256;
+
+  ManyRunners() {
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      gauges_.emplace_back(
+          all_.emplace_back(world_, posts_.emplace_back(NodeId{node}, sorting_)).series(1));
+    }
+  }
+  // Returns how many runs the leaves said that they had, and how many of them they noted.
+  std::pair<double, double> run(int seconds, Nanos least_ns, std::uint32_t runners = kNodes) {
+    std::pair<double, double> runs;
+    for (int step = 0; step < 40 * seconds; ++step, sorting_.now = sorting_.now + 25 * kMilli) {
+      for (std::uint32_t node = 0; node < kNodes; ++node) {
+        const Nanos duration_ns = least_ns + static_cast<Nanos>(jitter_() % least_ns);
+        if (node >= kNodes - runners) all_[node].add(gauges_[node], duration_ns);
+        all_[node].on_timer(sorting_.now);
+      }
+      while (!sorting_.letters.empty()) {
+        const Sorting::Letter letter = sorting_.take();
+        ByteReader in = letter.body();
+        if (letter.type() == MessageType::samples && world_.children(letter.from).empty()) {
+          ByteReader report = in;
+          report.fixed<std::uint64_t>();
+          runs.second += static_cast<double>(ByteReader(report).varint());
+          runs.first += static_cast<double>(LogHistogram::decode(report).runs());
+        }
+        Typicals& to = all_[raw(letter.to)];
+        letter.type() == MessageType::samples ? to.on_samples(in) : to.on_figures(in);
+      }
+    }
+    return runs;
+  }
+  Nanos median_ns() { return all_.back().baseline(gauges_.back()).value().median_ns; }
+
+ private:
+  Tree world_ = tree_of(kNodes, kNodes);
+  Sorting sorting_;
+  std::deque<FakePost> posts_;
+  std::deque<Typicals> all_;
+  std::deque<Gauge> gauges_;
+  std::mt19937 jitter_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is to repeat
+};
+
+TEST_F(ManyRunners, NoteFewRunsThatWeighAsMuchAsAllAndStillFollowAChange) {
+  run(6, kMilli);
+  const auto [said, noted] = run(20, kMilli);
+  EXPECT_NEAR(said / (20 * 40 * (kNodes - 1)), 1, 0.05);
+  EXPECT_LT(noted, said / 30);
+  EXPECT_NEAR(median_ns(), 1.5 * kMilli, 0.1 * kMilli);
+  run(8, 20 * kMilli);
+  EXPECT_NEAR(median_ns(), 30.0 * kMilli, 2.0 * kMilli);
+}
+
+TEST_F(ManyRunners, NoteEveryRunAgainOnceFewAreLeft) {
+  run(6, kMilli);
+  run(10, kMilli, 2);
+  const auto [said, noted] = run(20, kMilli, 2);
+  EXPECT_NEAR(said, 20 * 40 * 2, 200);
+  EXPECT_GT(noted, said / 4);  // Like runs share a bucket.
+}
+
 // Any one node, the root and inner ones included, is always slow.
 RC_GTEST_PROP(Typicals, TellEveryNodeWithinASecondWhatIsJitterAndWhatIsNot, (std::uint32_t seed)) {
   const auto nodes = between<std::uint32_t>(8, 40);

@@ -136,6 +136,28 @@ TEST(PathSummary, SumsASteadySmallDelayAmongManyLargerOnes) {
   EXPECT_NEAR(most.total_excess_ns(), 50e9, 1e9);
 }
 
+RC_GTEST_PROP(KeptSummary, GivesBackWhatItLastKept, ()) {
+  std::vector<PathSummary> summaries(1);
+  Nanos height_ns = 1'000;
+  for (int i = 0; i < 12; ++i) {
+    PathSummary next = summaries.back();
+    next.add(next_outlier(next, height_ns, 1'000), {});
+    next.parked_ns = between(0, 9);
+    summaries.push_back(next);
+  }
+  const auto bytes_of = [](const PathSummary& summary) {
+    ByteWriter out;
+    summary.encode(out);
+    return out.str();
+  };
+  KeptSummary kept;
+  for (int i = 0; i < 12; ++i) {
+    const PathSummary& summary = summaries[between<std::size_t>(0, summaries.size() - 1)];
+    kept.keep(summary);
+    RC_ASSERT(bytes_of(kept.whole()) == bytes_of(summary));
+  }
+}
+
 RC_GTEST_PROP(PathSummary, DecodesAlikeWhateverWasLikely, ()) {
   PathSummary summary;
   PathSummary likely;

@@ -52,7 +52,7 @@ std::size_t ForeignNode::index_of(std::uint32_t worker) {
   return *index;
 }
 
-void ForeignNode::begin_op(const Kind& kind, std::uint32_t worker) {
+void ForeignNode::begin_op(Kind& kind, std::uint32_t worker) {
   if (worker == LASTIN_NO_WORKER) return;
   profiler()->tracer().begin_on(index_of(worker), kind, host().now());
 }

@@ -13,7 +13,7 @@ class ForeignNode final : public Core {
 
   ForeignNode(NodeConfig config, Host& host);
 
-  void begin_op(const Kind& kind, std::uint32_t worker);
+  void begin_op(Kind& kind, std::uint32_t worker);
   // Returns the op's end.
   Origin report_op(Kind& kind, const Origin& after, std::uint32_t worker, LocalTime began,
                    LocalTime ended);

@@ -32,8 +32,8 @@ constexpr Nanos kDeferredPeriodNs = 2 * kMilli;
 constexpr Nanos kCatchUpPeriodNs = 10 * kMicro;
 // Where nodes share cores, an op this long has mostly let others have the caches.
 constexpr Nanos kColdAfterNs = 200 * kMicro;
-// About what the outliers of a ring's entries come to, if some op is unusual in every step.
-constexpr std::size_t kRingSlotBytes = std::size_t{640} << 10;
+// About what the stalls of a ring's entries come to, if some wait is unusual in every step.
+constexpr std::size_t kRingSlotBytes = std::size_t{256} << 10;
 
 NodeConfig config_on(const PosixHost& host, std::uint32_t workers) {
   NodeConfig config = host.node_config();
@@ -279,8 +279,12 @@ class ThreadedProcess final : public Process {
     if (!needs_listener()) listener_.let_background_stand_in(false);
     hand_over();
     const LocalTime began = listener_.spin_policy().own_cores() ? LocalTime{} : host_.now();
+    std::optional<OpFootprint> footprint;
+    if (Profiler* const profiler = node_.profiler())
+      footprint = profiler->tracer().footprint_of(task.worker, *task.kind);
     mutex_.unlock();
     const LocalTime ended = Scheduler::run_body(task, host_);
+    if (footprint) footprint->prefetch_all();
     began != LocalTime{} && ended - began > kColdAfterNs ? lock_with_cold_caches() : lock();
     listener_.spin_policy().worked(began, ended);
     node_.scheduler().announce_end(task, ended);

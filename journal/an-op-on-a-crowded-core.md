@@ -1,0 +1,38 @@
+# What tracing an op touches
+
+## Problem
+
+On 1,000 processes and 32 cores, profiling cost 4 to 6% of a step. The prototypes' figures, which models measured, left a part of that unexplained, and the root was suspected.
+So parts were left out one after another at full size, on graph 8830, in six rounds of 100 steps. The machine's host took a fifth of its time, so step times say little, and these are CPU times in us a step.
+
+| Left out | A node | Node 0 | From the last arrival to node 0's next op | To the mean node's |
+| --- | --- | --- | --- | --- |
+| Nothing | 1,187 | 3,473 | 760 | 2,585 |
+| Questions to peers | 1,202 | 3,016 | 778 | 2,601 |
+| Walks and records too | 1,183 | 2,373 | 823 | 2,627 |
+| Outliers too | 1,141 | 2,308 | 772 | 2,444 |
+| The ring, judging and histograms too | 1,066 | 1,936 | 729 | 2,344 |
+| Stamps too | 1,041 | 1,912 | 720 | 2,242 |
+| All, with `--profile off` | 1,024 | 1,665 | 716 | 2,200 |
+
+The root does release in time, and its 1.1 ms for records is a thousandth of the machine. The cost is on every node, and by `perf` it is waiting for memory: a node wakes with cold caches, and each further page costs it 0.3 to 1 us.
+
+## Options
+
+| Option | Found |
+| --- | --- |
+| Log a line for each op, and replay the log through the tracer later | The prototype. It saved 11 ± 3 us, but judged each op twice, since a message must carry the running excess at once. It needed a second tracer for rare barriers, missed a delay among several barriers, and could lose one when a barrier turned rare. |
+| Carry no outliers while the last trigger is near, since a walk will find them | Not built. A path can leave the steps for a long op, and the rings behind it are then overwritten. |
+| **One tracer, whose op appends one entry and touches nothing else that is cold** | Below. |
+
+## Choice
+
+What an op must decide at once is its excess and its branch. Everything else is either left for later, or lies where the node looks anyway.
+
+- A gauge in the op's kind holds the baseline, and counts down to the next run that a histogram takes. The root sets the stride from how many runs it gets: up to 64, and only with 64 nodes or more. Totals stay exact.
+- The profiler, its workers' last ops and the combiner's state are in the hot heap. Its timers share one line.
+- After [parking](outliers-at-root.md) a path has few outliers. Those are in the hot heap while events pass them on, and a ring's entry holds a copy in itself. Entries grow from 152 to 256 bytes.
+- Recent mail is gathered in sixteens, and long runs are evicted 32 at a time.
+- The kind, the entry and the worker's state are fetched together, as soon as the op's body returns.
+
+The rules of judging are unchanged, so there is no fallback, and no program loses the gain.
