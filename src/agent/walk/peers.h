@@ -21,6 +21,7 @@ struct Peers {
     // Between two marks a rank may be ahead by any amount, so each counts from its own.
     std::uint64_t step = 0;
     std::uint64_t number_in_step = 0;  // As `number`.
+    std::uint64_t most_voters = 0;     // Of each host, if a sample will do.
 
     static Question about(const OpKind& op, Nanos late_ns, RunTime since, RunTime until) {
       return {op.key, op.origin, op.site, op.region, std::nullopt, late_ns, since, until};

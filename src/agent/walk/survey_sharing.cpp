@@ -31,7 +31,8 @@ void Surveys::ask(const Question& question, const Stretch& call, Done done) {
   const Question::Awaited& awaited = question.awaited.front();
   const bool wide = question.awaited.size() == 1 && awaited.group != nullptr &&
                     awaited.group->agents.size() >= kLeastAgentsToShare;
-  if (wide && question.about == About::peers) return share(question, std::move(done));
+  if (question.about == About::peers)
+    return wide ? share(question, std::move(done)) : ask_peers(question, std::move(done));
   if (!wide || question.about != About::posts || awaited.action != timeline::Action::collective ||
       awaited.key == kAnyCollective)
     return ask(question, others(question), std::move(done));
@@ -79,9 +80,9 @@ void Surveys::share(Question question, Done done) {
     shared->answer = answer;
     deliver(shared);
   };
-  if (const auto& parent = awaited.group->parent; parent && !of_peers)
-    return ask(question, {&*parent, 1}, keep);
-  if (!of_peers) question.about = About::entries;
+  if (of_peers) return ask_peers(question, keep);
+  if (const auto& parent = awaited.group->parent) return ask(question, {&*parent, 1}, keep);
+  question.about = About::entries;
   ask(question, others(question), keep);
 }
 
