@@ -39,13 +39,16 @@ ctest's lists of the three builds were compared before and after. Each entry has
 | ccache, with `CCACHE_BASEDIR` and `-ffile-prefix-map`, and no paths as definitions | A second clone's release build took 32 s and 144 of CPU, where the first took 4,940 on a crowded machine. Without the prefix map, none of five sanitized units was a hit. |
 | Lint notes a clean unit under a hash of its flags and of every file that it includes | clang-tidy took 10 s on four cores in a second clone, where the first lint took 565. |
 | The second suite | About 2,000 core-seconds of simulators, and a third of the timed tests' bookings, by estimate |
-| One queue of 43 places for queues of 32 and 11 | Fault tests take the light tests' places once those have run. By estimate, up to two minutes. |
+| One queue of 43 places for queues of 32 and 11 | Next to nothing yet: see below. |
 
 The preprocessed text would not do as lint's key, since it lacks `NOLINT` comments and macros. `CCACHE_NOHASHDIR` alone also gives hits, but debug information then names another clone's sources.
 
 A plain queue of 43 places could be filled by light tests, which use what they book. Work like that beside the fault tests once failed two of them in each run.
-So light tests share a ctest resource of 11 slots. With each test replaced by a sleep, that bound ended the queue: 48 s against 40 for the fault tests alone.
-Most light tests had no entry in `tests/times.txt`, and so booked four cores. That file must be renewed for the gain to show. A test with no entry does not fail the gate, as was proposed, but takes its release build's.
+So light tests share a ctest resource of 11 slots.
+
+With each test replaced by a sleep of its listed length, the untimed queue takes 15 minutes, and the timed one five. Either old queue alone takes as long, so the guess that one queue would save minutes was wrong:
+the fault tests' bookings alone are 27,000 core-seconds. With about three minutes for warm builds and simulators, that makes 23. Twenty would need fault tests to share their cores.
+A test with no entry in `tests/times.txt` does not fail the gate, as was proposed, but takes its release build's.
 
 ## Three fragile tests
 
@@ -58,6 +61,11 @@ Its lower bound stays in every build, as `test_no_arrival_comes_before_its_end_u
 The first guess was that slow kills let the stopped collector catch up. Gaps of 2 to 300 ms between them changed nothing.
 A pause of 0.3 or 0.4 s before the first kill failed it, and so did a kill just after the database file had changed. The log had then reached 48 pages and been checkpointed, so damage to it lost nothing. The step had two copies, and `saved` was right.
 So the test was wrong. It now holds a read transaction on that database, which keeps the whole run in the log, as it is when the old test is not slowed. Its assertions are the same. It passed with pauses from 0 to 5 s, and catches `old-disk-proves-absence.patch`.
+
+## A check before a merge
+
+`make check` runs the tests behind 18 of the 23 faults, and would reliably catch about seven. It was meant to take three minutes on eight cores. Run one after another on four crowded ones,
+its end-to-end tests took 7.5, since a schedule books every core. Its waiting tests now run side by side, which has not been timed.
 
 ## Evidence
 
