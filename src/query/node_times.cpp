@@ -160,6 +160,11 @@ class Bookings {
   Nanos placed_from_ns_ = std::numeric_limits<Nanos>::max();
 };
 
+void each_backwards(const RunTotals& totals, Nanos after_ns, const TakeWindow& take) {
+  std::ranges::for_each(totals.rests(), take);
+  totals.each_of_nodes_backwards(after_ns, take);
+}
+
 }  // namespace
 
 void NodeTimes::add(const NodeTimes& other, double share) {
@@ -199,15 +204,15 @@ std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Pe
   return node_times(
       [&](const TakeWindow& take) {
         totals.each_of_nodes({{0, std::numeric_limits<Nanos>::max()}}, take);
+        std::ranges::for_each(totals.rests(), take);
       },
-      [&](const TakeWindow& take) { totals.each_of_nodes_backwards(period.from_ns, take); }, nodes,
-      period);
+      [&](const TakeWindow& take) { each_backwards(totals, period.from_ns, take); }, nodes, period);
 }
 
 void each_booking(const RunTotals& totals, std::size_t nodes, const TakeBooking& take) {
   std::vector<Bookings> bookings(nodes);
   const auto each = [&](auto visit) {
-    totals.each_of_nodes_backwards(0, [&](const TotalsWindow& window) {
+    each_backwards(totals, 0, [&](const TotalsWindow& window) {
       each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
         visit(node, Period::of(window), rows);
       });

@@ -230,8 +230,8 @@ class LoopEdge {
 
 std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals, std::size_t nodes,
                                    Period period) {
-  std::vector<Period> windows{totals.windows_around({period.from_ns, period.from_ns + 1}).first,
-                              totals.windows_around({period.to_ns - 1, period.to_ns}).first};
+  std::vector<Period> windows{totals.booked_with(period.from_ns),
+                              totals.booked_with(period.to_ns - 1)};
   if (windows[0].to_ns > windows[1].from_ns) windows = {{windows[0].from_ns, windows[1].to_ns}};
   const Period recorded = period_of(source, resolve(source, {}).settled);
   std::vector<NodeTimes> times(nodes);

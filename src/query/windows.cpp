@@ -172,7 +172,10 @@ std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
 }
 
 RunTotals::RunTotals(const Source& source) {
+  std::vector<InterimPiece> interim;
   for (const Progress& progress : source.reader->totals(source.run->id).at_least(doubt_)) {
+    if (source.run->mpi && progress.log.info.root == NodeId{0})
+      interim = source.reader->interim(progress.log);
     source.reader->read(progress.log, Generation{}, progress.end, [&](const Entry& entry) {
       if (entry.kind != EntryKind::totals) return;
       const TotalsWindow head = decode_totals_head(entry.bytes);
@@ -180,6 +183,19 @@ RunTotals::RunTotals(const Source& source) {
       (head.path ? of_paths_[head.path->barrier] : of_nodes_).push_back({head, entry.bytes});
     });
   }
+  OpenWindows open = open_windows(interim, of_nodes_);
+  std::ranges::move(open.of_ops, std::back_inserter(of_nodes_));
+  rests_ = std::move(open.rests);
+}
+
+Period RunTotals::booked_with(Nanos time_ns) const {
+  const Period moment{time_ns, time_ns + 1};
+  Period covered = windows_around(moment).first;
+  for (const TotalsWindow& rest : rests_) {
+    if (Period::of(rest).share_in(moment) > 0)
+      covered = {std::min(covered.from_ns, rest.from_ns), std::max(covered.to_ns, rest.to_ns)};
+  }
+  return covered;
 }
 
 void RunTotals::each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const {

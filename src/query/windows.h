@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "query/interim_totals.h"
 #include "query/sweep.h"
 #include "record/path_shares.h"
 
@@ -67,16 +68,18 @@ class RunTotals {
   [[nodiscard]] Period window_at(NodeId node, Nanos time_ns) const;
   // Those that end after that time, the latest first.
   void each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const;
+  // Where a run goes on or was killed: nodes' last seconds, for which their ops are not known.
+  [[nodiscard]] std::span<const TotalsWindow> rests() const { return rests_; }
+  // What the windows of that moment cover together, rests too.
+  [[nodiscard]] Period booked_with(Nanos time_ns) const;
 
  private:
   friend class CriticalPath;
 
-  struct Piece {
-    TotalsWindow head;
-    std::string bytes;
-  };
+  using Piece = TotalsPiece;
 
   std::vector<Piece> of_nodes_;
+  std::vector<TotalsWindow> rests_;
   std::map<std::string, std::vector<Piece>, std::less<>> of_paths_;  // By barrier, in order.
   std::string doubt_;
 };

@@ -6,6 +6,7 @@
 
 #include "base/node_set.h"
 #include "record/columns.h"
+#include "record/interim.h"
 #include "record/record.h"
 #include "record/silence.h"
 #include "record/totals.h"
@@ -103,6 +104,8 @@ class RecordSink {
 
   // Of the whole run, not of a barrier. A sink that keeps no totals ignores them.
   virtual void add_totals(const TotalsWindow& /*window*/) {}
+  // Only node 0 is given these, and only after some totals.
+  virtual void add_interim(const InterimPiece& /*piece*/) {}
   // The next piece of a log of facts (record/facts.h). Only one node of a run writes those.
   virtual void add_facts(const std::string& /*log*/, const std::string& /*piece*/) {}
 

@@ -16,7 +16,7 @@
 namespace lastin {
 namespace {
 
-enum class PieceFormat : std::uint8_t { nodes = 1, nodes_with_spreads, path, programs };
+enum class PieceFormat : std::uint8_t { nodes = 1, nodes_with_spreads, path, programs, interim };
 constexpr std::size_t kPieceRows = 4096;  // Exceeded only to keep a node's rows together.
 constexpr std::size_t kMaxPieceRows = 1U << 18;
 constexpr Nanos kMaxTotalNs = Nanos{1} << 58;
@@ -31,9 +31,10 @@ std::array<Nanos, 3> times_of(const PathTotals& row) {
   return {row.path_ns, row.folded_ns, row.caused_ns};
 }
 
-int unit_bits(const TotalsWindow& window) {
+int unit_bits(const TotalsWindow& window, PieceFormat format) {
+  const int kept_bits = format == PieceFormat::interim ? 17 : 21;
   return static_cast<int>(
-      std::bit_width(static_cast<std::uint64_t>(window.to_ns - window.from_ns) >> 21));
+      std::bit_width(static_cast<std::uint64_t>(window.to_ns - window.from_ns) >> kept_bits));
 }
 
 bool is_time(Nanos time_ns) { return time_ns >= 0 && time_ns <= kMaxTotalNs; }
@@ -52,17 +53,30 @@ void code_ops(auto& stream, auto& window, std::span<const std::uint32_t> ops) {
   }
 }
 
+// Stable, and by counting: a full host does this for thousands of rows while its ranks wait.
 template <class Row>
-std::string encode_piece(const TotalsWindow& window, std::span<Row> rows) {
-  std::ranges::stable_sort(rows, {}, &Row::op);
-  const int unit = unit_bits(window);
+std::vector<const Row*> in_order_of_ops(std::span<const Row> rows, std::size_t ops) {
+  std::vector<std::uint32_t> places(ops + 1);
+  for (const Row& row : rows) ++places[row.op + 1];
+  std::partial_sum(places.begin(), places.end(), places.begin());
+  std::vector<const Row*> ordered(rows.size());
+  for (const Row& row : rows) ordered[places[row.op]++] = &row;
+  return ordered;
+}
+
+template <class Row>
+std::string encode_piece(const TotalsWindow& window, std::span<const Row> rows,
+                         PieceFormat format) {
+  const int unit = unit_bits(window, format);
   const auto in_units = [&](Nanos time_ns) {
     return static_cast<std::uint64_t>(time_ns + (Nanos{1} << unit) / 2) >> unit;
   };
   std::vector<std::uint32_t> ops;
   std::array<std::vector<std::uint64_t>, TotalsRow().size()> columns;
+  for (auto& column : columns) column.reserve(rows.size());
   TotalsRow before{};
-  for (const Row& row : rows) {
+  for (const Row* const next : in_order_of_ops(rows, window.ops.size())) {
+    const Row& row = *next;
     if (ops.empty() || row.op != ops.back()) ops.push_back(row.op);
     const auto [first_ns, second_ns, third_ns] = times_of(row);
     const TotalsRow now = {raw(row.node),      ops.size() - 1,      row.runs,
@@ -74,9 +88,7 @@ std::string encode_piece(const TotalsWindow& window, std::span<Row> rows) {
     ++before[0];
   }
   ByteWriter out;
-  out.id(window.path                 ? PieceFormat::path
-         : window.spreads_ns.empty() ? PieceFormat::nodes
-                                     : PieceFormat::nodes_with_spreads);
+  out.id(format);
   out.varint(window.from_ns);
   out.varint(window.to_ns - window.from_ns);
   if (window.path) {
@@ -94,7 +106,8 @@ std::string encode_piece(const TotalsWindow& window, std::span<Row> rows) {
 }
 
 template <class Row>
-std::vector<std::string> encode_pieces(const TotalsWindow& window, std::span<Row> rows) {
+std::vector<std::string> encode_pieces(const TotalsWindow& window, std::span<Row> rows,
+                                       PieceFormat format) {
   const auto fits = [&](const Row& row) {
     return row.op < window.ops.size() && raw(row.node) < kMaxNodes &&
            std::ranges::all_of(times_of(row), is_time);
@@ -103,14 +116,15 @@ std::vector<std::string> encode_pieces(const TotalsWindow& window, std::span<Row
       !std::ranges::all_of(rows, fits)) {
     throw std::invalid_argument("a window of totals has an op, node or time out of range");
   }
-  std::ranges::stable_sort(rows, {}, &Row::node);
+  if (!std::ranges::is_sorted(rows, {}, &Row::node)) std::ranges::stable_sort(rows, {}, &Row::node);
   std::vector<std::string> pieces;
   while (!rows.empty()) {
     // A path is whole or missing.
-    std::size_t count = window.path ? rows.size() : std::min(rows.size(), kPieceRows);
+    const bool is_whole = format == PieceFormat::path || format == PieceFormat::interim;
+    std::size_t count = is_whole ? rows.size() : std::min(rows.size(), kPieceRows);
     while (count < rows.size() && rows[count].node == rows[count - 1].node) ++count;
     if (count > kMaxPieceRows) throw std::invalid_argument("a node has totals for too many ops");
-    pieces.push_back(encode_piece(window, rows.first(count)));
+    pieces.push_back(encode_piece<Row>(window, rows.first(count), format));
     rows = rows.subspan(count);
   }
   return pieces;
@@ -135,7 +149,7 @@ TotalsWindow read_programs(ByteReader& in) {
 
 TotalsWindow read_head(ByteReader& in) {
   const auto format = static_cast<PieceFormat>(in.u8());
-  if (format < PieceFormat::nodes || format > PieceFormat::programs) {
+  if (format < PieceFormat::nodes || format > PieceFormat::interim) {
     throw Malformed(
         fmt::format("totals have format {}: read them with a newer lastin", raw(format)));
   }
@@ -194,12 +208,19 @@ Nanos totals_window_end_ns(Nanos from_ns, std::uint64_t rows) {
 std::vector<std::string> encode_totals(TotalsWindow window) {
   if (!window.spreads_ns.empty()) window.spreads_ns.resize(window.ops.size());
   if (!window.path) {
-    std::vector<std::string> pieces = encode_pieces(window, std::span(window.rows));
+    std::vector<std::string> pieces = encode_pieces(
+        window, std::span(window.rows),
+        window.spreads_ns.empty() ? PieceFormat::nodes : PieceFormat::nodes_with_spreads);
     if (!window.programs.empty()) pieces.insert(pieces.begin(), encode_programs(window));
     return pieces;
   }
   window.path->kinds.resize(window.ops.size());
-  return encode_pieces(window, std::span(window.path->rows));
+  return encode_pieces(window, std::span(window.path->rows), PieceFormat::path);
+}
+
+std::string encode_interim_totals(TotalsWindow window) {
+  window.spreads_ns.resize(window.ops.size());
+  return std::move(encode_pieces(window, std::span(window.rows), PieceFormat::interim).at(0));
 }
 
 TotalsWindow decode_totals_head(std::string_view piece) {
@@ -211,12 +232,14 @@ TotalsWindow decode_totals(std::string_view piece) {
   ByteReader in(piece);
   TotalsWindow window = read_head(in);
   if (!window.programs.empty()) return window;
-  std::vector<std::uint32_t> ops(window.path ? read_rows(in, unit_bits(window), window.path->rows)
-                                             : read_rows(in, unit_bits(window), window.rows));
+  const auto format = static_cast<PieceFormat>(piece[0]);
+  const int unit = unit_bits(window, format);
+  std::vector<std::uint32_t> ops(window.path ? read_rows(in, unit, window.path->rows)
+                                             : read_rows(in, unit, window.rows));
   std::iota(ops.begin(), ops.end(), 0);
   window.ops.resize(ops.size());
   if (window.path) window.path->kinds.resize(ops.size());
-  if (static_cast<PieceFormat>(piece[0]) == PieceFormat::nodes_with_spreads)
+  if (format == PieceFormat::nodes_with_spreads || format == PieceFormat::interim)
     window.spreads_ns.resize(ops.size());
   BitReader stream(in, kTextApartVersion);
   code_ops(stream, window, ops);

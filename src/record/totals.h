@@ -110,6 +110,9 @@ Nanos totals_window_end_ns(Nanos from_ns, std::uint64_t rows);
 // rounded to a millionth of the window or less. Throws std::invalid_argument for an op, node or
 // time that is out of range.
 std::vector<std::string> encode_totals(TotalsWindow window);
+// Likewise for the nodes of a window that is still open (interim.h), as one piece, whose times are
+// 16 times coarser. It must have a row.
+std::string encode_interim_totals(TotalsWindow window);
 // Safe on any bytes: throws Malformed. Rows come by op and then by node.
 TotalsWindow decode_totals(std::string_view piece);
 // The same without ops and rows, which is quick.

@@ -17,8 +17,8 @@ set(cores_of_known_paths 4)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults
     batch_ends c_api collector_delays collector_faults collector_outages collectors going_on hosts
-    job_collectors killed_jobs mpi_churn mpi_hangs mpi_stages night node_faults operating
-    pipeline_outage serve signals sites status_of_jobs store_evidence store_folder store_rules
+    job_collectors killed_jobs mpi_churn mpi_hangs mpi_killed_totals mpi_stages night node_faults
+    operating pipeline_outage serve signals sites status_of_jobs store_evidence store_folder store_rules
     transport viewer_faults)
 # In these they are marked `fault`, and keep their cores in a test of their own.
 set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
@@ -91,7 +91,7 @@ endforeach()
 
 # The Makefile downloads what these need.
 set(downloads ${PROJECT_SOURCE_DIR}/build)
-foreach(topic mpi_neighbours mpi_waits)
+foreach(topic mpi_arguments mpi_neighbours mpi_waits)
   add_pytest(e2e_${topic} test_${topic}.py SUITE mpi
              ENVIRONMENT LASTIN_MPI_PREFIXES=${downloads}-openmpi5:${downloads}-mpich5
                          "PYTEST_ADDOPTS=-k build-" OMPI_CC=gcc

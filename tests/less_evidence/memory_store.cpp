@@ -42,6 +42,16 @@ class MemoryChannel final : public Channel {
     return slice;
   }
 
+  static std::vector<Entry> interim_of(const MemoryStore& store, Generation end) {
+    std::map<std::uint64_t, const InterimPiece*, std::greater<>> latest;
+    for (const auto& [sent, piece] : store.interim) latest[piece.slot] = &piece;
+    std::vector<Entry> entries;
+    for (const auto& [slot, piece] : latest) {
+      if (kFirstInterim + slot < end && !piece->bytes.empty()) entries.push_back(entry_of(*piece));
+    }
+    return entries;
+  }
+
   static void add_run(const MemoryStore& store, const Request& request, Reply& reply) {
     const auto* const list = std::get_if<List>(&request);
     const auto* const read = std::get_if<Read>(&request);
@@ -55,8 +65,9 @@ class MemoryChannel final : public Channel {
         reply.slices.push_back(slice_of(log, reply.state.slot, {}, {}));
       if (read == nullptr) continue;
       for (const ReadRange& range : read->ranges) {
-        if (range.log == log.log.id)
-          reply.slices.push_back(slice_of(log, reply.state.slot, range.from, range.end));
+        if (range.log != log.log.id) continue;
+        reply.slices.push_back(slice_of(log, reply.state.slot, range.from, range.end));
+        if (is_interim(range)) reply.slices.back().entries = interim_of(store, range.end);
       }
     }
   }
@@ -156,6 +167,8 @@ MemoryStore MemoryStore::of(const mpi_sim::Scenario& scenario, mpi_sim::JobOptio
     if (ended) shipping.close_all();
     shipping.deliver([] {});
     for (const auto& [id, parcel] : collectors.logs()) sent[id].resize(parcel.entries.size(), now);
+    for (const InterimPiece& piece : std::span(collectors.interim()).subspan(store.interim.size()))
+      store.interim.emplace(now, piece);
   }
   const std::vector<std::string> hosts{"a", "b", "c", "d", "e"};
   for (const auto& [id, parcel] : collectors.logs()) {
@@ -188,6 +201,7 @@ void MemoryStore::rename(const std::string& name, RunId id) {
 MemoryStore MemoryStore::until(SimTime time, std::optional<std::string> note) const {
   MemoryStore earlier = *this;
   for (TimedLog& log : earlier.logs) log.keep_until(time);
+  earlier.interim.erase(earlier.interim.upper_bound(time), earlier.interim.end());
   earlier.run.note = std::move(note);
   return earlier;
 }

@@ -40,6 +40,7 @@ struct MemoryStore {
 
   RunFacts run;
   std::vector<TimedLog> logs;
+  std::multimap<SimTime, InterimPiece> interim;  // All versions, by when they left the writer.
   std::set<Slot> down;
   std::optional<Nanos> silent_ns;
   SimTime end;  // Of the program.

@@ -14,7 +14,14 @@ void Collectors::pass_on(BarrierId barrier, const Entry& entry) {
 
 Reply Collectors::take(Slot slot, const Write& write) {
   Reply reply{{slot, std::vector(kReplicas, Incarnation{1}), true, 0b111}};
-  for (const auto& [log, entries] : write.parcels) {
+  for (const Parcel& parcel : write.parcels) {
+    const auto& [log, entries] = parcel;
+    if (is_interim(parcel)) {
+      if (slot != log.replicas[0]) continue;
+      for (const Entry& entry : entries)
+        sink_.add_interim(interim_.emplace_back(interim_in(entry)));
+      continue;
+    }
     const bool has_records = !log.info.members.empty();
     if (has_records && !logs_.contains(log.id.barrier)) sink_.open(log.id.barrier, log.info);
     std::vector<Entry>& held = logs_.try_emplace(log.id.barrier, Parcel{log}).first->second.entries;

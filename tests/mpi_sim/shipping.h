@@ -17,12 +17,15 @@ class Collectors {
   Reply take(Slot slot, const Write& write);
   RecordSink& sink() { return sink_; }
   [[nodiscard]] const std::map<BarrierId, Parcel>& logs() const { return logs_; }
+  // All versions, in the order in which they came.
+  [[nodiscard]] const std::vector<InterimPiece>& interim() const { return interim_; }
 
  private:
   void pass_on(BarrierId barrier, const Entry& entry);
 
   RecordSink& sink_;
   std::map<BarrierId, Parcel> logs_;
+  std::vector<InterimPiece> interim_;
 };
 
 class Shipping final : public RecordSink {
@@ -47,6 +50,7 @@ class Shipping final : public RecordSink {
     writer_.close(barrier, failure);
   }
   void add_totals(const TotalsWindow& window) override { writer_.add_totals(window); }
+  void add_interim(const InterimPiece& piece) override { writer_.add_interim(piece); }
   void add_facts(const std::string& log, const std::string& piece) override {
     writer_.add_piece(log, piece);
   }

@@ -3,19 +3,20 @@
 #include <algorithm>
 #include <utility>
 
-#include "timeline/call_names.h"
-
 namespace lastin::agent {
-namespace {
 
-// What one thread has done since the last window.
-struct LaneShare {
-  std::uint64_t generations = 0;
-  std::uint64_t calls = 0;
-  Nanos time_ns = 0;
-};
+Totals::Counts Totals::Counts::since(const Counts& before) const {
+  const std::uint64_t work = work_ticks - before.work_ticks;
+  return {std::min<std::uint64_t>(runs - before.runs, ~0U), work, call_ticks - before.call_ticks,
+          std::min(off_cpu_ticks - before.off_cpu_ticks, work)};
+}
 
-}  // namespace
+void Totals::Counts::add(const Counts& more) {
+  runs += more.runs;
+  work_ticks += more.work_ticks;
+  call_ticks += more.call_ticks;
+  off_cpu_ticks += more.off_cpu_ticks;
+}
 
 std::vector<Totals::Counts>& Totals::told_of(const Rank& rank) {
   std::vector<Counts>& told = told_[rank.id()];
@@ -39,76 +40,103 @@ std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
   return known->second = named->second;
 }
 
+OpTotals Totals::in_nanos(const Counts& counts, Nanos most_ns) const {
+  const Nanos work_ns = std::min(clock_.length_ns(counts.work_ticks), most_ns);
+  return {.runs = counts.runs,
+          .work_ns = work_ns,
+          .off_cpu_ns = std::min(clock_.length_ns(counts.off_cpu_ticks), work_ns),
+          .wait_ns = std::min(clock_.length_ns(counts.call_ticks), most_ns)};
+}
+
 // A rank's time is that of one thread, the one that entered most generations. Failing that, it
 // stays the same thread's. A helper that only listens spends longer in calls than any.
-void Totals::add_rows(Rank& rank, TotalsWindow& window) {
-  std::vector<Counts>& told = told_of(rank);
-  std::vector<std::pair<std::uint16_t, OpTotals>> changed;
+std::pair<Totals::Counted, OpTotals> Totals::read(Rank& rank, Nanos now_ns) {
+  struct LaneShare {
+    Counts sum;
+    std::uint64_t generations = 0;
+  };
+  const std::vector<Counts>& told = told_of(rank);
+  const timeline::Segment& segment = rank.reader().segment();
   std::array<LaneShare, timeline::Segment::kLanes> shares{};
+  changes_.clear();
+  for (std::size_t place = 1; place < told.size(); ++place) __builtin_prefetch(&segment.ops[place]);
   for (std::size_t place = 1; place < told.size(); ++place) {
     const auto index = static_cast<timeline::OpIndex>(place);
-    const timeline::OpTotals& totals = rank.reader().segment().ops[index];
-    const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
-    const std::uint64_t call_ticks = totals.call_ticks.load(std::memory_order_relaxed);
-    if (runs == told[index].runs && call_ticks == told[index].call_ticks) continue;
+    const timeline::OpTotals& totals = segment.ops[index];
+    const Counts now{totals.runs.load(std::memory_order_acquire),
+                     totals.work_ticks.load(std::memory_order_relaxed),
+                     totals.call_ticks.load(std::memory_order_relaxed),
+                     segment.off_cpu_ticks[index].load(std::memory_order_relaxed)};
+    if (now.runs == told[index].runs && now.call_ticks == told[index].call_ticks) continue;
     const Rank::Op& op = rank.op(index);
-    const Counts now{runs, totals.work_ticks.load(std::memory_order_relaxed), call_ticks,
-                     rank.reader().segment().off_cpu_ticks[index].load(std::memory_order_relaxed)};
-    const Counts before = std::exchange(told[index], now);
+    changes_.push_back({index, op.lane, op.kind, now});
     if (op.lane >= shares.size()) continue;
-    const Nanos work_ns = clock_.length_ns(now.work_ticks - before.work_ticks);
-    changed.emplace_back(
-        op.lane,
-        OpTotals{rank.id(), place_of(*op.kind, window),
-                 std::min<std::uint64_t>(runs - before.runs, ~0U), work_ns,
-                 std::min(clock_.length_ns(now.off_cpu_ticks - before.off_cpu_ticks), work_ns),
-                 clock_.length_ns(call_ticks - before.call_ticks)});
-    const OpTotals& row = changed.back().second;
-    LaneShare& share = shares[op.lane];
-    share.calls += row.runs;
-    if (op.kind->to != nullptr && timeline::may_begin_generation(op.kind->to->call))
-      share.generations += row.runs;
-    for (const Nanos time_ns : {row.work_ns, row.wait_ns})
-      share.time_ns = std::min(share.time_ns + time_ns, window.to_ns);
+    const Counts since = now.since(told[index]);
+    shares[op.lane].sum.add(since);
+    shares[op.lane].generations += op.ends_in_generation ? since.runs : 0;
   }
-  Counted& counted = counted_[rank.id()];
+  Counted counted = counted_[rank.id()];
+  const auto time_ns = [&](const LaneShare& share) {
+    return std::min(clock_.length_ns(share.sum.work_ticks + share.sum.call_ticks), now_ns);
+  };
   const auto merit = [&](const LaneShare& share) {
     const bool same = &share == &shares[counted.lane];
     // Another's stretch that has only now ended can reach back over time that is counted already.
     const bool fits =
-        share.time_ns > 0 && (same || share.time_ns <= 2 * (window.to_ns - counted.until_ns));
-    return std::tuple(fits, fits ? share.generations : 0, same, share.calls);
+        time_ns(share) > 0 && (same || time_ns(share) <= 2 * (now_ns - counted.until_ns));
+    return std::tuple(fits, fits ? share.generations : 0, same, share.sum.runs);
   };
-  const auto lane = counted.lane =
+  counted.lane =
       static_cast<std::uint16_t>(std::ranges::max_element(shares, {}, merit) - shares.begin());
-  if (shares[lane].time_ns > 0) counted.until_ns = window.to_ns;
-  std::vector<OpTotals> by_place(window.ops.size());
-  for (const auto& [its_lane, row] : changed) {
-    if (its_lane != lane) continue;
-    OpTotals& sum = by_place[row.op];
-    sum.node = row.node;
-    sum.op = row.op;
-    sum.runs += row.runs;
-    for (const auto time : {&OpTotals::work_ns, &OpTotals::off_cpu_ns, &OpTotals::wait_ns})
-      sum.*time = std::min(sum.*time + row.*time, window.to_ns);
+  if (time_ns(shares[counted.lane]) > 0) counted.until_ns = now_ns;
+  OpTotals sum = in_nanos(shares[counted.lane].sum, now_ns);
+  sum.node = rank.id();
+  return {counted, sum};
+}
+
+void Totals::add_rows(Rank& rank, std::uint16_t lane, TotalsWindow& window) {
+  const std::vector<Counts>& told = told_[rank.id()];
+  const std::size_t first = window.rows.size();
+  for (const Change& change : changes_) {
+    if (change.lane != lane) continue;
+    const std::uint32_t place = place_of(*change.kind, window);
+    by_place_.resize(window.ops.size());
+    by_place_[place].add(change.now.since(told[change.index]));
   }
-  std::erase(by_place, OpTotals{});
-  if (by_place.empty())
-    by_place.push_back({rank.id(), place_of(*rank.op(timeline::kOtherOps).kind, window)});
-  window.rows.insert(window.rows.end(), by_place.begin(), by_place.end());
+  for (std::uint32_t place = 0; place < by_place_.size(); ++place) {
+    OpTotals row = in_nanos(std::exchange(by_place_[place], {}), window.to_ns);
+    if (row == OpTotals{}) continue;
+    row.node = rank.id();
+    row.op = place;
+    window.rows.push_back(row);
+  }
+  if (window.rows.size() == first)
+    window.rows.push_back({rank.id(), place_of(*rank.op(timeline::kOtherOps).kind, window)});
+}
+
+TotalsWindow Totals::start_window() {
+  places_.clear();
+  places_by_name_.clear();
+  by_place_.clear();
+  return {from_.ns, clock_.horizon().ns};
 }
 
 TotalsWindow Totals::end_window() {
-  TotalsWindow window{std::exchange(from_, clock_.horizon()).ns, clock_.horizon().ns};
+  TotalsWindow window = start_window();
+  from_ = clock_.horizon();
   if (told_.empty()) {
     std::map<std::string, NodeSet> by_program;
     for (const Rank& rank : ranks_.all()) by_program[rank.program().path].add(rank.id());
     for (const auto& [path, ranks] : by_program) window.programs.push_back({path, ranks});
   }
-  for (Rank& rank : ranks_.all()) add_rows(rank, window);
+  for (Rank& rank : ranks_.all()) {
+    const Counted counted = read(rank, window.to_ns).first;
+    add_rows(rank, counted.lane, window);
+    counted_[rank.id()] = counted;
+    std::vector<Counts>& told = told_[rank.id()];
+    for (const Change& change : changes_) told[change.index] = change.now;
+  }
   rows_ = window.rows.size() * placement_.ranks() / ranks_.all().size();
-  places_.clear();
-  places_by_name_.clear();
   return window;
 }
 
@@ -117,7 +145,24 @@ std::vector<std::string> Totals::advance(bool last) {
   if (clock_.horizon().ns < end_ns) return {};
   std::vector<std::string> pieces = encode_totals(end_window());
   sent_.write(state(), pieces, from_.ns, sealed_ns());
+  interim_.begin(from_.ns, rows_);
   return pieces;
+}
+
+std::vector<InterimPiece> Totals::take_interim() {
+  const Nanos now_ns = clock_.horizon().ns;
+  if (const bool with_ops = interim_.wants_ops(now_ns); with_ops || interim_.wants_sums(now_ns)) {
+    TotalsWindow of_ops = start_window();
+    TotalsWindow sums{from_.ns, now_ns, {Label()}};
+    for (Rank& rank : ranks_.all()) {
+      const auto [counted, sum] = read(rank, now_ns);
+      sums.rows.push_back(sum);
+      if (with_ops) add_rows(rank, counted.lane, of_ops);
+    }
+    interim_.add_sums(std::move(sums));
+    if (with_ops) interim_.add_ops(std::move(of_ops));
+  }
+  return interim_.take(now_ns);
 }
 
 void Totals::on_window(const TotalsWindow& window) {
@@ -164,6 +209,7 @@ std::vector<std::string> Totals::restore() {
     told.resize(in.count());
     for (Counts& counts : told) counts = {in.varint(), in.varint(), in.varint(), in.varint()};
   }
+  interim_.resume(from_.ns, rows_);
   std::vector<std::string> pieces;
   for (const SentLog::Piece& piece : sent_.pieces()) pieces.push_back(piece.bytes);
   return pieces;

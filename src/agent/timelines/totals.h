@@ -4,6 +4,7 @@
 #pragma once
 
 #include "agent/sent_log.h"
+#include "agent/timelines/interim_sender.h"
 #include "agent/timelines/ranks.h"
 #include "agent/topics.h"
 #include "record/totals.h"
@@ -13,13 +14,19 @@ namespace lastin::agent {
 class Totals {
  public:
   Totals(Ranks& ranks, const RunClock& clock, const Placement& placement, RedoLog& redo)
-      : ranks_(ranks), clock_(clock), placement_(placement), sent_(redo) {}
+      : ranks_(ranks),
+        clock_(clock),
+        placement_(placement),
+        sent_(redo),
+        interim_(ranks.all().front().id(), placement.ranks()) {}
 
   // These two give pieces of windows, for the first agent's sink.
   // After the ranks' first refresh: goes on where a predecessor left off, if there was one.
   std::vector<std::string> restore();
   // After each refresh. There are some if a window is complete or this is the `last` call.
   std::vector<std::string> advance(bool last);
+  // After that, and to be sent after its pieces.
+  std::vector<InterimPiece> take_interim();
 
   // On the first agent, for each window that it is given.
   void on_window(const TotalsWindow& window);
@@ -40,25 +47,41 @@ class Totals {
     std::uint64_t work_ticks = 0;
     std::uint64_t call_ticks = 0;
     std::uint64_t off_cpu_ticks = 0;
+
+    [[nodiscard]] Counts since(const Counts& before) const;
+    void add(const Counts& more);
+  };
+  struct Change {
+    timeline::OpIndex index = 0;
+    std::uint16_t lane = 0;
+    const OpKind* kind = nullptr;
+    Counts now;
   };
 
   std::vector<Counts>& told_of(const Rank& rank);
+  // What the rank has booked since the window began. It leaves `changes_` for the next function.
+  std::pair<Counted, OpTotals> read(Rank& rank, Nanos now_ns);
+  void add_rows(Rank& rank, std::uint16_t lane, TotalsWindow& window);
+  [[nodiscard]] OpTotals in_nanos(const Counts& counts, Nanos most_ns) const;
+  TotalsWindow start_window();
   TotalsWindow end_window();
   std::string state();
-  void add_rows(Rank& rank, TotalsWindow& window);
   std::uint32_t place_of(const OpKind& kind, TotalsWindow& window);
 
   Ranks& ranks_;
   const RunClock& clock_;
   const Placement& placement_;
   SentLog sent_;
+  InterimSender interim_;
   std::map<NodeId, Nanos> gathered_by_agent_ns_;  // On the first agent,
   Nanos gathered_ns_ = 0;                         // and on the others.
   RunTime from_;
   std::uint64_t rows_ = 0;                      // Of the whole run, by this host's share.
   std::map<NodeId, std::vector<Counts>> told_;  // By op.
   std::map<NodeId, Counted> counted_;
+  std::vector<Change> changes_;
   // In the window that is being made. Ops that have one name are one there.
+  std::vector<Counts> by_place_;
   std::unordered_map<const OpKind*, std::uint32_t> places_;
   std::map<std::pair<std::string_view, std::string_view>, std::uint32_t> places_by_name_;
 };

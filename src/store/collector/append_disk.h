@@ -45,6 +45,11 @@ class AppendDisk final : public Disk {
 
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
+  // For one that writes. Throws std::system_error.
+  void rename(const std::filesystem::path& file) {
+    std::filesystem::rename(path_, file);
+    path_ = file;
+  }
   // For one that reads. It opens the file again when it needs to.
   void close_file() { file_ = {}; }
 

@@ -119,7 +119,7 @@ void Archive::erase_logs(RunId run) {
 bool Archive::erase_some(RunId run, std::size_t most_bytes) {
   constexpr std::size_t kLeastBytesARow = 1024;
   std::size_t bytes = 0;
-  for (const char table : {rows::kEntries, rows::kSummary}) {
+  for (const char table : {rows::kEntries, rows::kSummary, rows::kInterim}) {
     const std::string prefix = prefix_of(table, run);
     std::string end = rows::past(prefix);
     while (bytes < most_bytes) {

@@ -114,6 +114,11 @@ class Archive {
   // Stores again those of a peer's entries that cannot be read here, and gives their number.
   std::size_t mend(const Replica& replica, std::span<const Entry> entries);
 
+  // Interim totals (store/log/interim_entries.h), which only suit a disk that uses its space again.
+  void put_interim(const Parcel& parcel);
+  // Damaged ones are left out.
+  std::vector<Entry> interim(const ReadRange& range);
+
   // Nothing if it is absent or damaged.
   std::optional<std::string> summary(LogId log, Block block);
   void put(LogId log, const StoredSummary& summary);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/log/interim_entries.h"
+
 namespace lastin {
 namespace {
 
@@ -124,6 +126,10 @@ void Collector::stage(const Write& write, Overlaps& overlaps) {
   for (const RunFacts& run : write.runs) index_.stage(run);
   for (const Parcel& parcel : write.parcels) {
     if (raw(std::ranges::max(parcel.log.replicas)) >= self_.slots) continue;
+    if (is_interim(parcel)) {
+      index_.stage_interim(parcel);
+      continue;
+    }
     const Overlap overlap = index_.compare_and_mend(parcel);
     overlaps.emplace(&parcel, overlap);
     if (overlap != Overlap::different && !index_.stage(parcel.log, parcel.entries)) peers_.hurry();

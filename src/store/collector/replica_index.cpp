@@ -94,6 +94,13 @@ bool ReplicaIndex::stage(const Log& log, std::span<const Entry> entries) {
   return count == entries.size();
 }
 
+void ReplicaIndex::stage_interim(const Parcel& parcel) {
+  const RunFacts* run = latest(parcel.log.id.run);
+  if (run == nullptr || run->deleted || latest(parcel.log.id) == nullptr) return;
+  archive().put_interim(parcel);
+  staged_interim_ = true;
+}
+
 Overlap ReplicaIndex::compare_and_mend(const Parcel& parcel) {
   const Replica* known = latest(parcel.log.id);
   if (known == nullptr || known->log != parcel.log) return Overlap::same;
@@ -129,6 +136,7 @@ void ReplicaIndex::put_staged() {
 }
 
 bool ReplicaIndex::commit(bool written) {
+  written = std::exchange(staged_interim_, false) || written;
   if (staged_mark_ != stored_mark_) {
     archive().set_loss_mark(staged_mark_);
     written = true;
@@ -146,6 +154,7 @@ bool ReplicaIndex::commit(bool written) {
 void ReplicaIndex::roll_back() {
   disk_.roll_back();
   staged_mark_ = marked_;
+  staged_interim_ = false;
   staged_runs_.clear();
   staged_replicas_.clear();
   // The engine's log may be what has filled the disk.

@@ -30,6 +30,8 @@ class ReplicaIndex {
   // Takes the entries that continue the replica. Returns false if they leave a gap after it.
   // Another writer's log of the same id gives way only if it has no generation and this one has.
   bool stage(const Log& log, std::span<const Entry> entries);
+  // They are ignored unless it has their log.
+  void stage_interim(const Parcel& parcel);
   // As Archive::compare(), with what is staged too. It stores again those that cannot be read.
   Overlap compare_and_mend(const Parcel& parcel);
   // Gives up the entries past `extent`, or takes those that it lacks before it for damaged.
@@ -85,6 +87,7 @@ class ReplicaIndex {
   std::map<LogId, Replica> staged_replicas_;
   bool marked_ = false;
   bool staged_mark_ = false;
+  bool staged_interim_ = false;
   bool stored_mark_ = false;
   std::set<LogId> unsummarised_;
   std::set<RunId> unerased_;

@@ -18,6 +18,7 @@ inline constexpr char kHosts = 'H';
 inline constexpr char kLog = 'L';
 inline constexpr char kEntries = 'E';
 inline constexpr char kSummary = 'S';
+inline constexpr char kInterim = 'T';
 // Spares of the rows that name a run and a log, which lie among the entries.
 inline constexpr char kSpareRun = 'r';
 inline constexpr char kSpareLog = 'l';
@@ -26,16 +27,16 @@ inline constexpr std::size_t kLongestKey = 1 + 4 * 8;
 
 // Whether it has the form of one.
 inline bool is_key(std::string_view key) {
-  constexpr std::array kTables{kIdentity, kMachines, kLossMark, kRun,      kHosts,
-                               kLog,      kEntries,  kSummary,  kSpareRun, kSpareLog};
+  constexpr std::array kTables{kIdentity, kMachines, kLossMark, kRun,      kHosts,   kLog,
+                               kEntries,  kSummary,  kInterim,  kSpareRun, kSpareLog};
   return key.size() % 8 == 1 && key.size() <= kLongestKey &&
          std::ranges::count(kTables, key[0]) > 0;
 }
 
 // The small rows that a collector reads when it starts and meets its peers.
 inline bool in_catalogue(std::string_view key) {
-  return !key.empty() && key[0] != kEntries && key[0] != kSummary && key[0] != kSpareRun &&
-         key[0] != kSpareLog;
+  return !key.empty() && key[0] != kEntries && key[0] != kSummary && key[0] != kInterim &&
+         key[0] != kSpareRun && key[0] != kSpareLog;
 }
 
 // The words are big-endian, so that keys sort as their numbers do.

@@ -370,6 +370,8 @@ void JobFolder::empty() const {
 
 fs::path JobFolder::disk(Slot slot) const { return dir / file_of(slot, "rows"); }
 
+fs::path JobFolder::interim(Slot slot) const { return dir / file_of(slot, "interim"); }
+
 // Named by its content, so that readers who make the same copy leave one file.
 void JobFolder::add(Slot slot, const std::vector<Parcel>& parcels) const {
   const std::string bytes = encode(Write{{}, parcels});

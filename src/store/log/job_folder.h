@@ -82,6 +82,7 @@ struct JobFolder {
   void empty() const;
 
   [[nodiscard]] std::filesystem::path disk(Slot slot) const;
+  [[nodiscard]] std::filesystem::path interim(Slot slot) const;
 
   // Entries that others than its collector have given to a slot. add() throws std::system_error.
   void add(Slot slot, const std::vector<Parcel>& parcels) const;

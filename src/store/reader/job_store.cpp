@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "os/small_file.h"
+#include "store/collector/interim_file.h"
 #include "store/log/channel.h"
 #include "store/reader/folder_channel.h"
 
@@ -204,6 +205,10 @@ Reply JobStore::query(Slot slot, const Request& request) {
     slice.entries = entries(slice, *slice.damaged_at);
     const Generation end = std::get<Read>(request).ranges.at(0).end;
     std::erase_if(slice.entries, [&](const Entry& entry) { return entry.first >= end; });
+  }
+  if (const auto* read = std::get_if<Read>(&request);
+      read != nullptr && reply.slices.size() == 1 && is_interim(read->ranges[0])) {
+    reply.slices[0].entries = InterimFile::read(folder_, slot, read->ranges[0]);
   }
   reply.state = state_of(slot);
   if (!manifest_) {

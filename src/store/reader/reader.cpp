@@ -205,6 +205,10 @@ void Reader::read(const Log& log, Generation from, Generation end, const Visit& 
   }
 }
 
+std::vector<InterimPiece> Reader::interim(const Log& totals) {
+  return fetch_interim(*state_->lease(), totals);
+}
+
 std::vector<StoredSummary> Reader::summaries(const Log& log, Block first, std::uint64_t count) {
   const auto channel = state_->lease();
   std::vector<StoredSummary> found;

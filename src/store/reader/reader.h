@@ -95,6 +95,9 @@ class Reader {
   // Streams, in bounded memory, the entries that overlap [from, end). The first and the last may
   // reach outside it. `end` is at most a Progress::end. Throws Unsure if no replica can give one.
   void read(const Log& log, Generation from, Generation end, const Visit& visit);
+  // What the collectors have beside a log of totals. Unlike all else it is not final, and it is
+  // missing without a doubt if they do not answer.
+  std::vector<InterimPiece> interim(const Log& totals);
   // The stored summaries among `count` blocks from `first`, in order. Missing ones are left out.
   // Ask only for blocks that end before a Progress::end, or at it.
   std::vector<StoredSummary> summaries(const Log& log, Block first, std::uint64_t count);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/log/interim_entries.h"
+
 namespace lastin {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Nanos kStagger = 20 * kMilli;
 constexpr Nanos kCopyLimit = 4 * kSecond;
 // For a copy that the answer does not depend on.
 constexpr Nanos kCopyGrace = 40 * kMilli;
+
+// For the third replica's interim totals, which are at most a moment newer than the others'.
+constexpr Nanos kInterimGrace = 50 * kMilli;
 
 // Spreads readers over the replicas, while neighbouring reads find the same one's cache warm.
 Replicas in_turn(const Log& log, Generation near) {
@@ -159,6 +164,25 @@ std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Gene
   if (!found)
     throw Unsure(poll.doubt(fmt::format("generation {} of {}", raw(from), log.info.name)));
   return entries;
+}
+
+std::vector<InterimPiece> fetch_interim(Channel& channel, const Log& log) {
+  std::vector<InterimPiece> pieces;
+  for (Generation end{UINT64_MAX}; end > kFirstInterim;) {
+    Poll poll(channel, Read{{{log.id, kFirstInterim, end}}}, log.replicas);
+    poll.hear_most();
+    poll.hear_all(kInterimGrace);
+    end = kFirstInterim;
+    for (Poll::Voter& voter : poll.voters()) {
+      if (!voter.reply || voter.reply->slices.empty()) continue;
+      std::vector<Entry>& entries = voter.reply->slices[0].entries;
+      if (!entries.empty()) end = std::max(end, entries.back().first);
+      for (Entry& entry : entries) pieces.push_back(interim_in(std::move(entry)));
+    }
+  }
+  std::ranges::sort(pieces);
+  pieces.erase(std::unique(pieces.begin(), pieces.end()), pieces.end());
+  return pieces;
 }
 
 std::optional<Reply> fetch(Channel& channel, const Log& log, const Summaries& wanted) {

@@ -15,6 +15,9 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
 // Throws Unsure if none has.
 std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Generation end);
 
+// What any replica that answers has beside a log of totals, in order and each only once.
+std::vector<InterimPiece> fetch_interim(Channel& channel, const Log& log);
+
 // A reply about some of the blocks, or nothing if no replica answers.
 std::optional<Reply> fetch(Channel& channel, const Log& log, const Summaries& wanted);
 

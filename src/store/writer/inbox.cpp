@@ -82,6 +82,8 @@ void Inbox::empty_into(Writer& writer) {
   }
   totals_rows_ = 0;
   for (TotalsWindow& window : std::exchange(totals_, {})) writer.add_totals(std::move(window));
+  for (auto& [slot, bytes] : std::exchange(interim_, {}))
+    writer.add_interim({slot, std::move(bytes)});
   facts_bytes_ = 0;
   for (auto& [log, piece] : std::exchange(facts_, {})) writer.add_piece(log, std::move(piece));
   calls_.clear();

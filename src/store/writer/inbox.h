@@ -22,6 +22,7 @@ class Inbox {
   }
   // Past their own bound they are left out, as readers can tell.
   void add_totals(TotalsWindow&& window);
+  void add_interim(const InterimPiece& piece) { interim_[piece.slot] = piece.bytes; }
   void add_facts(const std::string& log, const std::string& piece);
   void waiting_for(const Waiting& waiting) { waiting_[waiting.barrier] = waiting; }
   void silent(const Silence& silence) { silent_ = silence; }
@@ -52,6 +53,7 @@ class Inbox {
   std::map<BarrierId, std::size_t> overflow_;  // Where in calls_ a barrier's dropped range is.
   std::vector<TotalsWindow> totals_;
   std::size_t totals_rows_ = 0;
+  std::map<std::uint64_t, std::string> interim_;            // By slot.
   std::vector<std::pair<std::string, std::string>> facts_;  // Each log's name, and a piece.
   std::size_t facts_bytes_ = 0;
   std::map<BarrierId, Waiting> waiting_;

@@ -133,6 +133,36 @@ void Writer::add_totals(TotalsWindow window) {
   for (std::string& piece : encode_totals(std::move(window))) add_piece(log, std::move(piece));
 }
 
+const Writer::Outgoing* Writer::totals_log() const {
+  const BarrierId id = id_of_pieces(totals_log_of(heartbeat_->node).name);
+  const auto& logs = logs_.contains(id) ? logs_ : quiet_logs_;
+  const auto found = logs.find(id);
+  return found != logs.end() ? &found->second : nullptr;
+}
+
+void Writer::add_interim(InterimPiece piece) {
+  if (totals_log_ == std::nullopt) {
+    const Outgoing* const log = totals_log();
+    if (log == nullptr || placing_) return;
+    totals_log_ = log->outbox.log();
+  }
+  const auto bytes = std::make_shared<const std::string>(std::move(piece.bytes));
+  for (const Slot slot : totals_log_->replicas) peers_[raw(slot)].interim.put(piece.slot, bytes);
+}
+
+// They replace those of earlier windows, so they must not overtake the windows themselves.
+void Writer::attach_interim(Slot slot, Write& write) {
+  Peer& peer = peers_[raw(slot)];
+  if (peer.interim.empty() || peer.failing) return;
+  if (const Outgoing* const log = totals_log()) {
+    const auto sent = peer.sent_to.find(totals_log_->id.barrier);
+    const std::optional<Generation> end =
+        sent != peer.sent_to.end() ? sent->second : log->acked[*replica_on(*totals_log_, slot)];
+    if (end < log->outbox.sealed()) return;
+  }
+  write.parcels.push_back({*totals_log_, peer.interim.take(kParcelBytes)});
+}
+
 void Writer::add_piece(const std::string& log, std::string piece) {
   if (stopped_) return;
   const BarrierId id = id_of_pieces(log);
@@ -233,6 +263,7 @@ std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
     peer.sent_to[log.id.barrier] =
         entries.empty() ? logs_.at(log.id.barrier).outbox.oldest() : entries.back().end();
   }
+  attach_interim(slot, write);
   return write;
 }
 
@@ -269,6 +300,7 @@ void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   }
   if (advanced) advanced_at_ = now;
   if (!reply.problem.empty()) return on_failure(slot, now + kHeartbeatPeriod / 2);
+  peer.interim.on_stored();
   if (std::exchange(peer.failing, false)) logs_.merge(quiet_logs_);
   if (!peer.sent_to.empty() && !advanced) peer.not_before = now + kRetryPause;
   review();
@@ -284,6 +316,7 @@ void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
 void Writer::on_failure(Slot slot, LocalTime now) {
   Peer& peer = peers_[raw(slot)];
   peer.busy = false;
+  peer.interim.on_failure();
   peer.failing = true;
   peer.not_before = peer.heartbeat_due = now + kRetryPause;
   review();

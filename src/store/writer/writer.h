@@ -8,6 +8,7 @@
 
 #include "clock/beat.h"
 #include "store/log/protocol.h"
+#include "store/writer/interim_queue.h"
 #include "store/writer/sealed_logs.h"
 
 namespace lastin {
@@ -31,6 +32,8 @@ class Writer {
   void drop(BarrierId barrier, Generation first, std::uint64_t count, const std::string& reason);
   void close(BarrierId barrier, const std::string& failure);
   void add_totals(TotalsWindow window);
+  // It goes with requests that are made anyway.
+  void add_interim(InterimPiece piece);
   // To a log of totals or facts.
   void add_piece(const std::string& log, std::string piece);
   void waiting_for(const Waiting& waiting);
@@ -97,11 +100,14 @@ class Writer {
     LocalTime heartbeat_sent_at;
     LocalTime heartbeat_due;
     BarrierId served_last{};
+    InterimQueue interim;
   };
 
   // For a change, so the log is no longer quiet.
   Outbox* find(BarrierId barrier);
   std::vector<Parcel> parcels_for(Slot slot);
+  void attach_interim(Slot slot, Write& write);
+  [[nodiscard]] const Outgoing* totals_log() const;
   [[nodiscard]] bool may_have_rival(const BarrierInfo& info) const;
   void place_all(const CollectorState& state);
   Outbox& add_log(const Log& log);
@@ -123,6 +129,7 @@ class Writer {
   std::map<BarrierId, Outgoing> quiet_logs_;
   std::set<BarrierId> opened_;
   std::optional<SealedLogs> sealed_;
+  std::optional<Log> totals_log_;  // Once there are interim totals.
   bool has_new_path_totals_ = false;
   std::optional<std::string> stopped_;
   std::vector<Peer> peers_;
