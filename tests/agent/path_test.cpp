@@ -106,6 +106,23 @@ TEST(AgentPath, StaysSmallAndKeepsItsTimeOverThousandsOfHosts) {
   EXPECT_EQ(std::move(path).finish().shares.path_ns(), static_cast<double>(kHops * kMilli));
 }
 
+TEST(AgentPath, AnEarlierDelayTakesItsTimeFromTheSmallestShares) {
+  Path path(8);
+  const Label op("op");
+  const auto add = [&](std::uint32_t rank, Nanos time_ns) {
+    path.add({NodeId{rank}, op, OpId{1}, time_ns});
+    path.spend(PathKind::op, NodeId{rank}, op, time_ns);
+  };
+  add(0, 3 * kMilli);
+  add(1, 20 * kMilli);
+  path.end_generation_in(0);
+  add(2, 9 * kMilli);
+  path.charge({.node = NodeId{2}, .peer = NodeId{2}, .op = op, .duration_ns = 2 * kMilli});
+  PathShares shares = std::move(path).finish().shares;
+  EXPECT_EQ(shares.at(PathKind::op, NodeId{0}, op).path_ns, 1e6);
+  EXPECT_EQ(shares.at(PathKind::op, NodeId{1}, op).path_ns, 20e6);
+}
+
 TEST(Path, ListsAFoldedRunOnceThoughItHoldsTwoCauses) {
   Path path(1);
   path.add({NodeId{0}, Label("first"), OpId{1}, kMilli});
