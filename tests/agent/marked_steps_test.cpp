@@ -263,7 +263,12 @@ TEST_P(MarkedSteps, APartOfTheWorldMayTakeOverTheCount) {
   for (const auto& [step, call] : first_calls)
     scenario.marks.emplace(call, Mark{step, false, step / 50 % 2 * 6});
   delay(70, 6);
-  expect_steps(steps_of(scenario), {{70, 6}});
+  // Wherever the agents' bursts fall.
+  for (Nanos start_ns = kMicro; start_ns < kBurstPeriodNs; start_ns += kBeatNs) {
+    SCOPED_TRACE(start_ns);
+    scenario.prologue.at(0).work_ns = start_ns;
+    expect_steps(steps_of(scenario), {{70, 6}});
+  }
 }
 
 TEST_P(MarkedSteps, AGridsRowsMayTakeLongTurnsToMark) {

@@ -142,7 +142,7 @@ MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const Nod
         counters_, [&](const Counter& counter) { return counter.key.counts_with(key); });
   }
   if (found == counters_.end()) {
-    newest_heard_ = now;
+    newest_heard_ = std::max(newest_heard_, now);
     return counters_.emplace_back(Counter{key});
   }
   if (found->key.numbering == 0) found->key.numbering = key.numbering;
@@ -188,8 +188,10 @@ void MarkRecorder::join_those_in_turn(Counter& counter) {
       const bool alternate = first < others_last && times.begin()->first < own.rbegin()->first;
       const std::uint64_t stride = std::next(own.begin())->first - first;
       // Parts that meet only now and then may be components, so these must take the very next.
-      const bool goes_on = meet ? first - others_last <= stride
-                                : opening.meets_others && first - others_last == stride;
+      const auto after = times.lower_bound(first);
+      const bool takes_next = after != times.begin() && first - std::prev(after)->first == stride;
+      const bool goes_on =
+          meet ? first - others_last <= stride : opening.meets_others && takes_next;
       if (!(alternate && may_alternate) && !goes_on) continue;
       if (other.told) return other.take_in(counter);
       counter.take_in(other);
@@ -258,7 +260,10 @@ void MarkRecorder::tell_of_new(RunTime now, bool ended) {
 void MarkRecorder::add(MarkReports&& reports, RunTime now) {
   for (auto& [key, steps] : reports) {
     if (steps.empty()) continue;
-    Counter& counter = counter_of(key, steps.begin()->second.ranks, now);
+    // By the marks' own time, so that the pace of turns does not decide who counts with whom.
+    const MarkReport& first = steps.begin()->second;
+    const RunTime marked{first.step.end_ns};
+    Counter& counter = counter_of(key, first.ranks, std::min(now, marked + kBeatNs));
     counter.last_heard = now;
     for (auto& [number, report] : steps) {
       if (counter.latest && number <= counter.latest->step.number) continue;
@@ -385,12 +390,25 @@ bool MarkRecorder::can_complete_first(Counter& counter, bool last) {
   return counter.unheard.empty();
 }
 
+// New markers may turn out to have taken over its count, within its first open step.
+bool MarkRecorder::awaits_new_markers(const Counter& counter, RunTime now) const {
+  const MarkReport& first = counter.open.begin()->second;
+  return now - newest_heard_ < kLongestUnmarkedNs &&
+         std::ranges::any_of(counters_, [&](const Counter& other) {
+           return !other.told && !other.open.empty() &&
+                  first.step.number < other.open.begin()->first &&
+                  other.open.begin()->first < first.next;
+         });
+}
+
 void MarkRecorder::advance(RunTime now, bool ended) {
   tell_of_new(now, ended);
   for (Counter& counter : counters_) {
     const bool last = ended && now - counter.last_heard >= kLastReportsNs;
     if (!counter.told) continue;
-    while (!counter.open.empty() && can_complete_first(counter, last)) complete_first(counter);
+    while (!counter.open.empty() && !awaits_new_markers(counter, now) &&
+           can_complete_first(counter, last))
+      complete_first(counter);
     if (counter.unsent.empty() || (now < counter.send_due && !ended)) continue;
     counter.send_due = now + kBetweenMarkPiecesNs;
     send(counter);

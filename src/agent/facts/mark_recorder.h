@@ -63,6 +63,7 @@ class MarkRecorder {
   void join_neighbours(Counter& counter);
   void join_those_in_turn(Counter& counter);
   bool is_ready_to_tell(Counter& counter, RunTime now, bool ended);
+  [[nodiscard]] bool awaits_new_markers(const Counter& counter, RunTime now) const;
   bool can_complete_first(Counter& counter, bool last);
   void tell_of_new(RunTime now, bool ended);
   void complete_first(Counter& counter);
