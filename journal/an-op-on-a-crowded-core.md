@@ -29,10 +29,28 @@ The root does release in time, and its 1.1 ms for records is a thousandth of the
 
 What an op must decide at once is its excess and its branch. Everything else is either left for later, or lies where the node looks anyway.
 
-- A gauge in the op's kind holds the baseline, and counts down to the next run that a histogram takes. The root sets the stride from how many runs it gets: up to 64, and only with 64 nodes or more. Totals stay exact.
+- A gauge in the op's kind holds the baseline, and counts down to the next run that a histogram takes. The root sets the stride from how many runs it gets: up to 128, and only with 64 nodes or more. Totals stay exact.
 - The profiler, its workers' last ops and the combiner's state are in the hot heap. Its timers share one line.
 - After [parking](outliers-at-root.md) a path has few outliers. Those are in the hot heap while events pass them on, and a ring's entry holds a copy in itself. Entries grow from 152 to 256 bytes.
 - Recent mail is gathered in sixteens, and long runs are evicted 32 at a time.
 - The kind, the entry and the worker's state are fetched together, as soon as the op's body returns.
 
 The rules of judging are unchanged, so there is no fallback, and no program loses the gain.
+
+## Walks and questions
+
+Datagrams a step, on 125 processes and four busy cores, in runs of 200 steps of the same graph. With profiling off there are 1,518. A record there has 3.5 causes.
+
+| | Added |
+| --- | --- |
+| Each cause asks twelve peers of its own | 158, 201 |
+| **A record's causes ask the same twelve** | 113, 130 |
+| No questions | 34 |
+| No questions, and walks start every 160 ms in place of 40 | 33 |
+| No walks | 21 |
+
+So a slower beat for walks gains nothing, and it would cut by four the rate of ops that the rings can hold. I had expected it to matter most.
+What is left is one round of questions for each record, about 90 datagrams whatever the number of nodes. Among 1,000 that is 0.7% of all.
+Asking about several records at once would save perhaps two thirds of them. That was not built: records are judged one at a time, and their timeouts and their memory of silent peers rest on that.
+
+Reports of a thinned series come at three times its age, not one and a half, until they are two seconds apart. That was not timed alone.

@@ -26,7 +26,7 @@ constexpr std::uint64_t kRunsInAReport = 256;
 // and so many of each round, if there are enough nodes to thin out at all.
 constexpr std::uint64_t kRunsInARound = 4;
 constexpr std::uint64_t kFewestNodesToThin = 64;
-constexpr std::uint64_t kLongestStride = 64;
+constexpr std::uint64_t kLongestStride = 128;
 
 // Reports differ in length, and each change goes to all nodes, so it takes a large one.
 std::uint8_t stride_for(std::uint64_t runs, std::uint64_t nodes, std::uint8_t stride) {
@@ -114,7 +114,9 @@ void Typicals::set_figures(Series& series, const Baseline& baseline, std::uint8_
 void Typicals::list(Series& series) {
   const LocalTime now = post_.now();
   series.born_ = series.born_.value_or(now);
-  const Nanos period_ns = series.baseline_ ? (now - *series.born_) / 2 : 0;
+  // A series that is thinned out has runs enough, and every one of its many nodes would report.
+  const Nanos age_ns = series.baseline_ ? now - *series.born_ : 0;
+  const Nanos period_ns = series.stride_ > 1 ? 2 * age_ns : age_ns / 2;
   Reports& reports = series.baseline_ ? later_ : first_;
   reports.due =
       std::min(reports.due, now + std::clamp(period_ns, kSoonestReportNs, kLatestReportNs));

@@ -234,6 +234,7 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
   path_end_ns_ = path_end_ns;
   waited_end_ns_ = waited_end_ns;
   generation_ = record.generation;
+  seed_ = seeds_();
   triggered_ns_ = record.triggered_ns;
   suspects_.clear();
   inquiries_.clear();
@@ -418,14 +419,19 @@ void PeerCheck::ask_about_cause(const Suspect& suspect, Nanos sum_ns, bool behin
 }
 
 // One at random from each of `count` equal parts, so that neither a block of nodes nor a stride can
-// pass for all.
-NodeSet PeerCheck::sample_of(const NodeSet& among, NodeId node, std::size_t count) {
+// pass for all. A record's questions go to the same ones, and so share their datagrams.
+NodeSet PeerCheck::sample_of(const NodeSet& among, NodeId node, std::size_t count) const {
   NodeSet others = among.without(only(node));
   if (others.size() <= count) return others;
-  const std::vector<NodeId> nodes = others.nodes();
+  const std::vector<NodeId> nodes = among.nodes();
+  std::minstd_rand random(seed_);
   NodeSet picked;
-  for (std::size_t i = 0; i < count; ++i)
-    picked.add(nodes[(i * nodes.size() + random_() % nodes.size()) / count]);
+  for (std::size_t i = 0; i < count; ++i) {
+    std::size_t place = (i * nodes.size() + random() % nodes.size()) / count;
+    while (nodes[place] == node || picked.contains(nodes[place]))
+      place = (place + 1) % nodes.size();
+    picked.add(nodes[place]);
+  }
   return picked;
 }
 

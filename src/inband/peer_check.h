@@ -138,7 +138,7 @@ class PeerCheck {
   [[nodiscard]] std::optional<Cause> unjudged_cause(const Record& record) const;
   void remember_answers();
   void inquire(const Suspect& suspect);
-  [[nodiscard]] NodeSet sample_of(const NodeSet& among, NodeId node, std::size_t count);
+  [[nodiscard]] NodeSet sample_of(const NodeSet& among, NodeId node, std::size_t count) const;
   void follow_up(std::size_t inquiry);
   void widen(std::size_t inquiry);
   void send(std::size_t inquiry, const NodeSet& peers);
@@ -150,10 +150,11 @@ class PeerCheck {
   Post& post_;
   std::unordered_map<KindId, Recent> recent_;
   RunMatcher matcher_;
-  std::minstd_rand random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): runs are to repeat
+  std::minstd_rand0 seeds_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): runs are to repeat
   NodeSet silent_;              // They owe an answer, and until it comes are not asked again.
   // Of the current record.
   Generation generation_{};
+  std::uint32_t seed_ = 0;  // Of its samples.
   Nanos triggered_ns_ = 0;
   Nanos since_ns_ = 0;
   Nanos path_end_ns_ = 0;

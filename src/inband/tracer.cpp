@@ -49,7 +49,7 @@ std::shared_ptr<T> kept(T value) {
 [[gnu::hot]] void OpFootprint::prefetch_all() const {
   prefetch(entry);
   prefetch(kind, kUsualKindBytes);
-  prefetch(tracer, sizeof(Tracer) - sizeof(RecentMail));
+  prefetch(tracer, sizeof(Tracer) - sizeof(RecentMail) - sizeof(WorkerLog));
   prefetch(holder, sizeof(Tracer::Holder));
 }
 

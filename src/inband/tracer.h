@@ -241,9 +241,9 @@ class Tracer {
   HotVector<Holder> holders_;
   std::optional<LocalTime> last_end_;
   std::pair<const Kind*, LocalTime> alone_;  // The op that has the only worker, if any has.
-  WorkerLog worker_log_;
   PathSummary likely_summary_;
   std::unique_ptr<Seldom> seldom_;
+  WorkerLog worker_log_;
   RecentMail mail_;
 };
 

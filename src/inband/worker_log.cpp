@@ -7,16 +7,13 @@ namespace lastin {
 
 void WorkerLog::begin(std::size_t worker, KindId kind, const std::optional<Baseline>& baseline,
                       LocalTime now) {
-  if (worker >= workers_.size()) {
-    begins_.resize(kKeptBegins);
-    workers_.resize(worker + 1);
-  }
+  if (worker >= workers_.size()) workers_.resize(worker + 1);
   Worker& mine = workers_[worker];
   mine.running =
       baseline ? Run{kind, now + baseline->median_ns, now + baseline->limit_ns()} : Run{kind};
   mine.began = now;
-  mine.turn = turns_++;
-  begins_[mine.turn % kKeptBegins] = now;
+  mine.turn = begins_.count();
+  begins_.add(now);
 }
 
 std::vector<std::pair<KindId, LocalTime>> WorkerLog::running() const {
@@ -29,10 +26,10 @@ std::vector<std::pair<KindId, LocalTime>> WorkerLog::running() const {
 
 // How many ops had begun by then, which must be within the ring.
 std::uint64_t WorkerLog::turns_until(LocalTime time) const {
-  std::uint64_t low = turns_ - std::min(turns_, kKeptBegins);
-  for (std::uint64_t high = turns_; low < high;) {
+  std::uint64_t low = begins_.first();
+  for (std::uint64_t high = begins_.count(); low < high;) {
     const std::uint64_t middle = (low + high) / 2;
-    if (began_at(middle) <= time) {
+    if (begins_[middle] <= time) {
       low = middle + 1;
     } else {
       high = middle;
@@ -48,13 +45,13 @@ Nanos WorkerLog::cost_ns(const Run& run, const Worker& queued, LocalTime ready) 
   const LocalTime until = std::min(run.ended, queued.began);
   if (until <= from) return 0;
   const std::uint64_t count = workers_.size();
-  if (turns_ > kKeptBegins && began_at(turns_ - kKeptBegins) > from) {
+  if (begins_.first() > 0 && begins_[begins_.first()] > from) {
     return (until - from) / static_cast<Nanos>(count);
   }
   const std::uint64_t first = turns_until(from);
   const std::uint64_t beside = std::min(turns_until(until), queued.turn + 1) - first;
   const std::uint64_t places = places_lost(queued.turn + 1 - first, beside, count);
-  const LocalTime instead = queued.turn < first + places ? from : began_at(queued.turn - places);
+  const LocalTime instead = queued.turn < first + places ? from : begins_[queued.turn - places];
   return std::min(queued.began - instead, until - from);
 }
 

@@ -8,6 +8,7 @@
 #include "blame/log_histogram.h"
 #include "clock/time.h"
 #include "inband/ring.h"
+#include "inband/staged_ring.h"
 
 namespace lastin {
 
@@ -34,8 +35,6 @@ class WorkerLog {
   }
 
  private:
-  static constexpr std::size_t kKeptBegins = 1'024;
-
   struct Run {
     KindId kind{};
     LocalTime due = LocalTime::never();      // When it would typically end,
@@ -51,12 +50,10 @@ class WorkerLog {
   };
 
   [[nodiscard]] Nanos cost_ns(const Run& run, const Worker& queued, LocalTime ready) const;
-  [[nodiscard]] LocalTime began_at(std::uint64_t turn) const { return begins_[turn % kKeptBegins]; }
   [[nodiscard]] std::uint64_t turns_until(LocalTime time) const;
 
   HotVector<Worker> workers_;
-  std::vector<LocalTime> begins_;  // A ring.
-  std::uint64_t turns_ = 0;
+  StagedRing<LocalTime, 1'024> begins_;  // By turn.
 };
 
 }  // namespace lastin

@@ -39,6 +39,29 @@ class Peers : public Scenario {
   }
 };
 
+// Each further node that is asked costs six datagrams, and the wake-ups that go with them.
+TEST_P(Peers, AreTheSameFewForAllOfARecordsCauses) {
+  constexpr std::uint32_t kNodes = 100;
+  Json workload = calm(R"({"nodes": 100, "steps": 30, "barriers": {"step": "all"}, "ops": [
+    {"name": "first", "us": 2000, "after": [{"barrier": "step", "lag": 1}]}]})");
+  add_chained_ops(workload, 4);
+  Trial plain(workload);
+  expect_sound(plain);
+  for (int op = 0; op < 4; ++op)
+    workload["delays"].push_back(delay("op" + std::to_string(op), 50, 29, 5'000));
+  Trial late(workload);
+  expect_sound(late);
+  EXPECT_EQ(late.records().at(29).other_causes.size(), 3);
+  const auto asked_bytes = [](const Trial& trial, std::uint32_t node) {
+    const auto& bytes = trial.wiretap().bytes(node);
+    return bytes.contains(MessageType::peer_question) ? bytes.at(MessageType::peer_question) : 0;
+  };
+  std::size_t asked = 0;
+  for (std::uint32_t node = 0; node < kNodes; ++node)
+    asked += asked_bytes(late, node) > asked_bytes(plain, node) ? 1 : 0;
+  EXPECT_THAT(asked, testing::AllOf(testing::Ge(11), testing::Le(12)));
+}
+
 TEST_P(Peers, AreAskedAboutTheCauseHoweverManyOpsFollowIt) {
   Json workload = calm(R"({"nodes": 4, "steps": 35, "barriers": {"step": "all"}, "ops": [
     {"name": "first", "us": 2000, "after": [{"barrier": "step", "lag": 1}]}]})");

@@ -1,0 +1,93 @@
+// On a crowded core each allocation is a cold page or two, so an op's path must have none.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/hot_heap.h"
+#include "inband/tracer.h"
+#include "support/fake_post.h"
+
+namespace {
+
+std::size_t allocations = 0;  // NOLINT(*-non-const-global-variables)
+
+}  // namespace
+
+[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+  ++allocations;
+  return std::malloc(bytes);
+}
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  if (void* memory = operator new(bytes, std::nothrow)) return memory;
+  throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t /*bytes*/) noexcept {
+  std::free(memory);
+}
+
+namespace lastin {
+namespace {
+
+class TracedOps : public testing::Test {
+ protected:
+  static constexpr std::size_t kRingOps = 512;
+
+  TracedOps() {
+    open_hot_heap();
+    for (std::size_t op = 0; op < kRingOps; ++op) run(kMilli);
+    typicals_.on_timer(typicals_.next_timer());
+  }
+
+  // An op that the previous one's message releases. An outlier is passed on once, and then parked.
+  const Origin& run(Nanos duration_ns) {
+    Origin sent = tracer_.end_on(0);
+    if (!sent.summary.has_outliers() || std::exchange(passed_on_, !passed_on_)) {
+      const PathPosition end = sent.summary.end;
+      sent.summary = {};
+      sent.summary.end = end;
+    }
+    sent.summary.parked_ns = 1;
+    sent.at = sorting_.now;
+    message_.clear();
+    encode_sender(sent, stream_, message_);
+    ByteReader in(message_.view());
+    const Origin mail = decode_sender({NodeId{1}, sorting_.now, &sorting_.bracket}, stream_, in,
+                                      tracer_.likely_summary());
+    tracer_.note_mail(mail);
+    const LocalTime began = std::exchange(sorting_.now, sorting_.now + duration_ns);
+    tracer_.record_on(0, kind_, mail, began, sorting_.now);
+    return tracer_.end_on(0);
+  }
+
+ private:
+  Sorting sorting_;
+  FakePost post_{{}, sorting_};
+  Tree world_ = tree_of(1, 1);
+  Typicals typicals_{world_, post_};
+  Names names_{post_};
+  GenerationStarts starts_;
+  Tracer tracer_{kRingOps, typicals_, names_, starts_, {}};
+  Kind& kind_ = tracer_.kind("op");
+  PathSummaryStream stream_;
+  ByteWriter message_;
+  bool passed_on_ = false;
+};
+
+TEST_F(TracedOps, AllocateNothingUnlessTheyAreUnusualAndKeepNothingInTheHotHeap) {
+  const std::size_t hot_bytes = hot_heap_extent_bytes();
+  for (std::size_t round = 0; round < kRingOps; ++round) {
+    const std::size_t before = allocations;
+    ASSERT_TRUE(run(3 * kMilli / 2).summary.has_outliers());
+    const std::size_t after = allocations;
+    // The first rounds may grow buffers.
+    EXPECT_LE(after - before, round < 2 ? 4 : 1);
+    ASSERT_TRUE(run(kMilli).summary.has_outliers());
+    ASSERT_FALSE(run(kMilli).summary.has_outliers());
+    EXPECT_LE(allocations - after, round < 2 ? 2 : 0);
+  }
+  EXPECT_LE(hot_heap_extent_bytes(), hot_bytes + 512);
+}
+
+}  // namespace
+}  // namespace lastin
