@@ -39,16 +39,12 @@ struct WatchedPace final : sim::Observer, RecordSink {
   void woke(NodeId /*node*/, SimTime time) override {
     if (time.ns > 0) wakes.push_back(job.run_time_ns(time));
   }
-  void received(NodeId, NodeId, std::string_view, SimTime, SimTime time) override {
-    datagrams.push_back(job.run_time_ns(time));
-  }
   void open(BarrierId /*barrier*/, const BarrierInfo& /*info*/) override {}
   void append(BarrierId /*barrier*/, Record /*record*/) override { ADD_FAILURE(); }
   void append(BarrierId /*barrier*/, RecordColumns columns) override {
     generations += columns.size();
     if (columns.triggered_ns.front() > kSecond) {
       oldest_ns = std::max(oldest_ns, wakes.back() - columns.triggered_ns.front());
-      std::ranges::copy(columns.error_ns, std::back_inserter(errors_ns));
     }
     for (const Record& record : columns.walked) causes[raw(record.generation)] = record.cause;
   }
@@ -58,10 +54,12 @@ struct WatchedPace final : sim::Observer, RecordSink {
     if (!missing.empty() && told_missing_ns == 0) told_missing_ns = wakes.back();
   }
   void silent(const Silence& /*silence*/) override {}
+  void add_totals(const TotalsWindow& window) override {
+    if (!window.rows.empty()) totals_ends_ns.push_back(window.to_ns);
+  }
 
   std::vector<Nanos> wakes;
-  std::vector<Nanos> datagrams;
-  std::vector<Nanos> errors_ns;
+  std::vector<Nanos> totals_ends_ns;
   std::uint64_t generations = 0;
   Nanos oldest_ns = 0;  // Of a record that is handed to the shipper.
   Nanos told_missing_ns = 0;
@@ -97,8 +95,16 @@ TEST(Pace, ManyHostsWorkOnlyInBurstsAndFindEveryDelay) {
     ASSERT_TRUE(phase_ns < kLightStepNs || phase_ns % kLightStepNs < 2 * kMilli) << wake_ns;
   }
   // The first light step has the burst's last acknowledgements.
-  EXPECT_EQ(by_step[2], 10 * kHosts);
-  EXPECT_EQ(by_step[3], 10 * kHosts);
+  // In the others, the first agent takes in the totals of three seconds.
+  EXPECT_LE(by_step[2] + by_step[3], (2 * 10 + 3 * 3) * kHosts);
+}
+
+// A reader sets them against the paths' windows, which end on whole seconds.
+TEST(Pace, WindowsOfTotalsEndWithinAStepOfTheirSecond) {
+  WatchedPace run(paced_model(1, 400));
+  ASSERT_GE(run.totals_ends_ns.size(), 6);
+  run.totals_ends_ns.pop_back();
+  for (const Nanos end_ns : run.totals_ends_ns) EXPECT_LE(end_ns % kSecond, kLightStepNs) << end_ns;
 }
 
 TEST(Pace, IsQuickWhereRingsFillFast) {

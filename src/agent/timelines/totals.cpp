@@ -118,12 +118,12 @@ TotalsWindow Totals::start_window() {
   places_.clear();
   places_by_name_.clear();
   by_place_.clear();
-  return {from_.ns, clock_.horizon().ns};
+  return {from_.ns, now_.ns};
 }
 
 TotalsWindow Totals::end_window() {
   TotalsWindow window = start_window();
-  from_ = clock_.horizon();
+  from_ = now_;
   if (told_.empty()) {
     std::map<std::string, NodeSet> by_program;
     for (const Rank& rank : ranks_.all()) by_program[rank.program().path].add(rank.id());
@@ -140,9 +140,10 @@ TotalsWindow Totals::end_window() {
   return window;
 }
 
-std::vector<std::string> Totals::advance(bool last) {
+std::vector<std::string> Totals::advance(RunTime now, bool last) {
+  now_ = std::max(now, from_ + (last ? 1 : 0));
   const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
-  if (clock_.horizon().ns < end_ns) return {};
+  if (now_.ns < end_ns) return {};
   std::vector<std::string> pieces = encode_totals(end_window());
   sent_.write(state(), pieces, from_.ns, sealed_ns());
   interim_.begin(from_.ns, rows_);
@@ -150,7 +151,7 @@ std::vector<std::string> Totals::advance(bool last) {
 }
 
 std::vector<InterimPiece> Totals::take_interim() {
-  const Nanos now_ns = clock_.horizon().ns;
+  const Nanos now_ns = now_.ns;
   if (const bool with_ops = interim_.wants_ops(now_ns); with_ops || interim_.wants_sums(now_ns)) {
     TotalsWindow of_ops = start_window();
     TotalsWindow sums{from_.ns, now_ns, {Label()}};

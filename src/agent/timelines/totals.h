@@ -23,8 +23,9 @@ class Totals {
   // These two give pieces of windows, for the first agent's sink.
   // After the ranks' first refresh: goes on where a predecessor left off, if there was one.
   std::vector<std::string> restore();
-  // After each refresh. There are some if a window is complete or this is the `last` call.
-  std::vector<std::string> advance(bool last);
+  // After each refresh, and in light steps: readers take a window to end close to a whole second.
+  // There are some if a window is complete or this is the `last` call.
+  std::vector<std::string> advance(RunTime now, bool last);
   // After that, and to be sent after its pieces.
   std::vector<InterimPiece> take_interim();
 
@@ -76,6 +77,7 @@ class Totals {
   std::map<NodeId, Nanos> gathered_by_agent_ns_;  // On the first agent,
   Nanos gathered_ns_ = 0;                         // and on the others.
   RunTime from_;
+  RunTime now_;
   std::uint64_t rows_ = 0;                      // Of the whole run, by this host's share.
   std::map<NodeId, std::vector<Counts>> told_;  // By op.
   std::map<NodeId, Counted> counted_;
