@@ -139,9 +139,9 @@ TEST_P(SampledSums, ShowWhatChangedBetweenTwoHalves) {
   const Source world = record();
   const Json change = compare(world, world, 3, {{{}, Generation{half - 1}}, {Generation{half}}});
   EXPECT_TRUE(model_.is_slow_op(change["ops"].at(0))) << change;
-  EXPECT_NEAR(change["ops"].at(0)["change_ns"], kByNs, kByNs / 8);
+  EXPECT_NEAR(change["ops"].at(0)["change_ns"], kByNs, kByNs / 8.0);
   EXPECT_EQ(change["nodes"].at(0)["node"], model_.slow_rank);
-  EXPECT_NEAR(change["nodes"].at(0)["change_ns"], kByNs, kByNs / 5);
+  EXPECT_NEAR(change["nodes"].at(0)["change_ns"], kByNs, kByNs / 5.0);
 }
 
 // Each barrier has its own sample of the same delays.
