@@ -360,9 +360,12 @@ def summaries_match_the_records(history):
                            for steps in (worst, rows(got)))
         else:
             right, told = Counter(), Counter()
-            for cause in (cause for record in records for cause in record["causes"]):
-                if got["by"] == "op" or is_charged(cause):
-                    right[row_of(cause, got["by"])] += cause["excess_ns"]
+            for record in records:
+                # A sample says for how many generations its causes count.
+                times = min(record.get("stands_for", 1), len(finals))
+                for cause in record["causes"]:
+                    if got["by"] == "op" or is_charged(cause):
+                        right[row_of(cause, got["by"])] += times * cause["excess_ns"]
             for row in rows(got):
                 # The rest comes from every node's totals, and is in no record.
                 told[row_of(row, got["by"])] += row["lost_ns"] - row["standing_ns"] \
