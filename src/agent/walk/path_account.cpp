@@ -10,6 +10,8 @@ namespace {
 
 // So few turns of an inner loop are a step's stages or tracers, and not steps between outputs.
 constexpr std::uint64_t kMostStagesOfAStep = 4;
+constexpr std::uint64_t kTurnsOfSeveralSolves = 512;
+constexpr Nanos kLongestMeanTurnNs = 20 * kMilli;  // With the rest of its step.
 constexpr double kWeightOfUndrawn = 0.01;
 
 }  // namespace
@@ -56,6 +58,14 @@ const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& 
   return short_turns || 4 * lead_in.uneven > lead_in.count ? &lead_in.usual : nullptr;
 }
 
+// Until a solver has run through several steps, the work between two solves looks like an output.
+bool PathAccount::may_be_new_solver(const Record& record, const PlaceAccount& place) {
+  const std::uint64_t turns = calls_[record.call.hash()];
+  return record.usual_ns < kMilli && turns < kTurnsOfSeveralSolves &&
+         record.triggered_ns - record.duration_ns - place.first_ns <=
+             static_cast<Nanos>(turns) * kLongestMeanTurnNs;
+}
+
 // First all are learnt from, so that a run's first generations are judged too.
 void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* const> ops,
                           std::span<Walked> walked) {
@@ -63,6 +73,7 @@ void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* 
   const auto place_of = [&](std::size_t i) -> PlaceAccount& {
     return places_[ops[columns.place[row_of(i)]]->key];
   };
+  for (const OpKind* op : ops) places_.try_emplace(op->key, PlaceAccount{columns.start_ns(0)});
   for (std::size_t i = 0; i < walked.size(); ++i) {
     if (walked[i].is_sample()) place_of(i).usual.learn(walked[i].shares);
   }
@@ -85,6 +96,7 @@ void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* 
     if (lead_in != nullptr && lead_in->known()) place.steps_work = lead_in;
     // After another call, such as an output's, it is known by its ops.
     if (lead_in == nullptr && has_steps_work(record, walked[i], place)) lead_in = place.steps_work;
+    if (lead_in == nullptr && may_be_new_solver(record, place)) continue;
     unexplained.emplace_back(i, lead_in != nullptr ? lead_in : &place.usual);
   }
   count_until(columns.size());

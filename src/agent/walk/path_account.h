@@ -79,6 +79,7 @@ class PathAccount {
     double skimmed_ns = 0;
   };
   struct PlaceAccount {
+    Nanos first_ns = 0;  // About when this agent first saw it.
     // By the place of the generation before. A solver's first iteration begins with another op than
     // the rest, and is the one most often sampled, since it follows a long time without a sample.
     std::vector<std::pair<const PlaceAccount*, Alike>> by_start;
@@ -90,6 +91,7 @@ class PathAccount {
   };
 
   static bool has_steps_work(const Record& record, const Walked& walked, const PlaceAccount& place);
+  bool may_be_new_solver(const Record& record, const PlaceAccount& place);
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
                                  std::uint64_t call_before);
   void add_walked(const Record& record, const Walked& walked, Alike& alike, bool judged);
