@@ -125,6 +125,14 @@ TEST(Chains, NameADelayWithinItsGenerationsUsualSpread) {
   EXPECT_GE(100 * asleep.named, 98 * asleep.held_up);
 }
 
+// The generations are all alike, and yet each has waited for one rank.
+TEST(Chains, NameADelayThatEachGenerationHasOnAnotherRank) {
+  Scenario scenario = summing_every(300 * kMicro, 2, 600 * kMilli);
+  for (std::uint32_t step = 0; step < scenario.steps; ++step)
+    scenario.delays.push_back({2 * step, step % 8, DelayKind::extra_work, 5 * kMilli});
+  EXPECT_EQ(SoundJob(scenario).findings.named, scenario.steps);
+}
+
 SoundJob cut_off_for(Nanos length_ns, bool wide_rings) {
   Scenario scenario = with_delays_within_the_spread(DelayKind::extra_work, 2 * kMilli, 7'000);
   scenario.conditions.faults = {

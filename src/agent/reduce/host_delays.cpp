@@ -21,13 +21,13 @@ Nanos delay_in_work_ns(Rank& rank, const LaneHistory& lane, const Stretch& work)
   return usual->unusual(length_ns) ? length_ns - usual->median_ns + 2 * usual->spread_ns : 0;
 }
 
-// Work may sleep as a rule, and so may a wait. But one that slept for longer than the call usually
-// takes may have overslept.
-Nanos away_ns(const LaneHistory& lane, const Stretch& stretch) {
-  const LostTime lost = lane.lost(stretch.from, stretch.to);
-  if (!stretch.call || lost.total_ns() < kNamedDelayNs) return lost.kept_off_ns();
-  return std::max(lost.kept_off_ns(),
-                  std::min(lost.total_ns(), stretch.to - stretch.from - lane.mean_ns(stretch)));
+// A wait that is long is another rank's delay. But one that slept for longer than the call usually
+// takes may have overslept, and a call such as a write waits for no rank.
+Nanos delay_in_call_ns(const LaneHistory& lane, const Stretch& call) {
+  const bool is_own =
+      call.awaited.size() == 1 && call.awaited.front().action == timeline::Action::own;
+  const Nanos own_ns = is_own ? call.to - call.from : lane.lost(call.from, call.to).total_ns();
+  return own_ns < kNamedDelayNs ? 0 : std::min(own_ns, call.to - call.from - lane.mean_ns(call));
 }
 
 }  // namespace
@@ -42,20 +42,25 @@ void HostDelays::note_gap(RunTime from, RunTime to) {
 
 void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, RunTime horizon) {
   if (lane.may_lack_marks(updated_, horizon)) note_gap(updated_, horizon);
+  RunTime latest =
+      updated_;  // A mark can be written just too late for one refresh, but not for two.
+  const auto note = [&](const Stretch& stretch, Nanos delay_ns) {
+    latest = std::max(latest, stretch.to);
+    const Nanos delay_us = std::min<Nanos>(delay_ns / kMicro, Row::kAnyDelayUs - 1);
+    if (delay_ns >= kNamedDelayNs)
+      found_.push_back({stretch.to, static_cast<std::uint32_t>(delay_us)});
+  };
+  for (const Stretch& stretch : lane.notable(seen, horizon))
+    note(stretch,
+         stretch.call ? delay_in_call_ns(lane, stretch) : delay_in_work_ns(rank, lane, stretch));
   // Where an op varies widely, a run can lose its core and yet be routine.
-  const bool lost_its_core = lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs;
-  const std::span<const Stretch> stretches =
-      lost_its_core ? lane.kept_times(seen, horizon) : lane.notable(seen, horizon);
-  for (const Stretch& stretch : stretches) {
-    if (stretch.to - stretch.from < kNamedDelayNs) continue;
-    const Nanos delay_ns =
-        std::max(stretch.call ? 0 : delay_in_work_ns(rank, lane, stretch), away_ns(lane, stretch));
-    if (delay_ns < kNamedDelayNs) continue;
-    const Nanos delay_us = std::min<Nanos>(delay_ns / kMicro, Row::kAnyDelayUs);
-    found_.push_back({stretch.to, static_cast<std::uint32_t>(delay_us)});
+  if (lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
+    for (const Stretch& stretch : lane.kept_times(seen, horizon)) {
+      if (stretch.to - stretch.from >= kNamedDelayNs)
+        note(stretch, lane.lost(stretch.from, stretch.to).kept_off_ns());
+    }
   }
-  // A mark can be written just too late for one refresh, but not for two.
-  seen = std::max({seen, updated_, stretches.empty() ? seen : stretches.back().to});
+  seen = std::max(seen, latest);
 }
 
 void HostDelays::update(Ranks& ranks, RunTime horizon) {

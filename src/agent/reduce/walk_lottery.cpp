@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kSureLossNs = 4 * kMilli;
 // A generation is hardly ever so many spreads quicker than usual.
 constexpr Nanos kQuickestSpreads = 8;
+constexpr Nanos kMuchOfAGeneration = 4;  // One part in so many.
 // A long generation at a place that is seldom reached may be what makes its step slow. Its claim
 // grows with the square of the time since the last, and is its own length at this rate.
 constexpr Nanos kLeastSeldomLengthNs = kMilli;
@@ -41,9 +42,13 @@ Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos del
   if (!usual_) return {};
   const bool unusual = usual_->unusual(duration_ns);
   Nanos loss_ns = unusual ? duration_ns - usual_->median_ns : 0;
-  // Slack may have hidden some of a delay. If it has hidden all, the generation shows that.
-  const Nanos room_ns =
-      duration_ns - std::max<Nanos>(usual_->median_ns - kQuickestSpreads * usual_->spread_ns, 0);
+  // Slack may have hidden some of a delay. If it has hidden all, the generation shows that, unless
+  // the usual one has such a delay too.
+  const bool may_be_usual =
+      delay_ns < Row::kAnyDelayUs * kMicro && kMuchOfAGeneration * delay_ns >= duration_ns;
+  const Nanos quickest_ns =
+      may_be_usual ? 0 : usual_->median_ns - kQuickestSpreads * usual_->spread_ns;
+  const Nanos room_ns = duration_ns - std::max<Nanos>(quickest_ns, 0);
   const bool held_up =
       delay_ns > 0 && duration_ns >= kNamedDelayNs && (unusual || 2 * room_ns >= kNamedDelayNs);
   if (held_up) loss_ns = std::max(loss_ns, std::min(delay_ns, room_ns));
