@@ -53,6 +53,24 @@ TEST(Chains, AreAsFewAtAnyRateAndOnManyBarriers) {
   }
 }
 
+TEST(Chains, ThatAreSamplesStandForAsManyAsWereNotWalked) {
+  Scenario scenario = summing_every(kMilli, 1, 30 * kSecond);
+  scenario.ranks = 2;
+  for (std::uint32_t call = 1'000; call < scenario.steps; call += 5)
+    scenario.uneven_ns[{call, call % 2}] = (100 + call % 7 * 30) * kMicro;
+  const SoundJob run(scenario);
+  std::array<double, 2> rows{};  // Ordinary ones, and those that were not examined.
+  std::array<double, 2> stood_for{};
+  for (const Record& record : run.ledger.world().records) {
+    if (is_row(record)) ++rows.at(record.unexamined ? 1 : 0);
+    stood_for.at(record.among_ordinary ? 0 : 1) += record.stands_for - 1;
+  }
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    EXPECT_GT(rows.at(i), 3'000);
+    EXPECT_NEAR(stood_for.at(i), rows.at(i), rows.at(i) / 10);
+  }
+}
+
 // A tenth of the generations lose up to 0.8 ms, which is some 350 a second.
 TEST(Chains, StayFewInANoisyJobAndGoToTheLargestLosses) {
   Scenario scenario = summing_every(250 * kMicro, 1, 10 * kSecond);

@@ -101,6 +101,18 @@ TEST_P(SampledSums, HaveARankThatIsAlwaysALittleSlow) {
   }
 }
 
+// Its op ends at the sum, so nearly all of its runs on the path are known only from rows.
+TEST_P(SampledSums, HaveARankThatIsOnePercentSlow) {
+  Scenario& scenario = model_.scenario;
+  scenario.step = {{Verb::allreduce, model_.step_ns}};
+  scenario.jitter = 0.005;
+  model_.slow_site = 0;
+  const double true_ns =
+      model_.slow_down(model_.slow_rank, model_.step_ns / 100, [](auto) { return true; });
+  const Source world = record();
+  EXPECT_NEAR(lost_by_rank_ns({&world, 1}, model_.slow_rank), true_ns, true_ns / 8);
+}
+
 // A sample with any fixed stride would have all of one rank's delays, or none.
 TEST_P(SampledSums, HaveDelaysThatAreTooManyToWalkAndComeInTurns) {
   const std::uint32_t other = (model_.slow_rank + 2) % model_.scenario.ranks;

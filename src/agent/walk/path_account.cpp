@@ -1,6 +1,7 @@
 #include "agent/walk/path_account.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "steps/main_loop.h"
@@ -113,7 +114,7 @@ bool PathAccount::awaits_answers(std::span<const Walked> walked) const {
 }
 
 // Past a few, the last takes all others.
-PathAccount::Alike& PathAccount::PlaceAccount::after(const PlaceAccount* before) {
+inline PathAccount::Alike& PathAccount::PlaceAccount::after(const PlaceAccount* before) {
   constexpr std::size_t kMostStarts = 8;
   for (auto& [start, alike] : by_start) {
     if (start == before) return alike;
@@ -186,9 +187,24 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
   const auto alike_of = [&](std::uint32_t place) -> Alike& {
     return places[place]->after(std::exchange(last_place_, places[place]));
   };
+  // Rows are summed by place and rank first, which spares a look-up for each.
+  struct RowSum {
+    std::uint32_t place = 0;
+    NodeId rank{};
+    std::uint32_t runs = 0;
+    Nanos op_ns = 0;
+  };
+  std::array<RowSum, 64> sums{};
+  const auto settle = [&](RowSum& sum) {
+    if (sum.runs == 0) return;
+    PathShare& share = window_.shares().at(PathKind::op, sum.rank, ops[sum.place]->work);
+    share.runs += std::exchange(sum.runs, 0);
+    share.path_ns += static_cast<double>(std::exchange(sum.op_ns, 0));
+  };
   const auto count = [&](std::size_t row) {
     window_.count(columns.first + row, columns.triggered_ns[row], columns.duration_ns(row));
     if (!window_.full()) return;
+    std::ranges::for_each(sums, settle);
     stand_in();
     windows.push_back(window_.take(barrier));
   };
@@ -197,14 +213,16 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
       [&](std::size_t begin, std::size_t end) {
         for (std::size_t row = begin; row < end; ++row) {
           const std::uint32_t place = columns.place[row];
-          // A stored length is rounded down, by 2% on average.
-          const Nanos op_ns = std::min(columns.known_op_ns(row) + columns.known_op_ns(row) / 48,
-                                       columns.duration_ns(row));
-          PathShare& share =
-              window_.shares().at(PathKind::op, columns.ready_last[row], ops[place]->work);
-          ++share.runs;
-          share.path_ns += static_cast<double>(op_ns);
-          alike_of(place).unwalked_ns += static_cast<double>(columns.duration_ns(row) - op_ns);
+          const NodeId rank = columns.ready_last[row];
+          const Nanos duration_ns = columns.duration_ns(row);
+          Nanos op_ns = columns.known_op_ns(row);
+          // Its stored length is rounded down, by 2% on average.
+          if (is_brief(columns.places[place])) op_ns += op_ns / 48;
+          op_ns = std::min(op_ns, duration_ns);
+          RowSum& sum = sums[(raw(rank) + 25 * place) % sums.size()];
+          if (sum.place != place || sum.rank != rank) settle(sum);
+          sum = {place, rank, sum.runs + 1, sum.op_ns + op_ns};
+          alike_of(place).unwalked_ns += static_cast<double>(duration_ns - op_ns);
           count(row);
         }
       },
@@ -216,6 +234,7 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
         add_walked(record, path, alike_of(place), columns.places[place].usual_ns.has_value());
         count(row);
       });
+  std::ranges::for_each(sums, settle);
   return windows;
 }
 

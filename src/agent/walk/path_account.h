@@ -25,6 +25,12 @@ class PathAccount {
   PathAccount(std::uint64_t members, SeldomWork seldom)
       : window_(Generation{}, members), seldom_(seldom) {}
 
+  // A row's op, as it is stored. Rows stand for most of a path, and a rank that is 1% slow must
+  // show in their sum. But a solver has too many for that many bits.
+  static Nanos stored_op_ns(const Place& place, Nanos op_ns) {
+    return is_brief(place) ? round_to_5_bits(op_ns) : (op_ns + 64) / 128 * 128;
+  }
+
   // Before any batch, in an agent whose predecessor had the earlier generations.
   void resume(Generation first) { window_.skip_to(first); }
   // Batches come in order, first to inquire() and then to add(). `ops` has one for each place, and
@@ -90,6 +96,7 @@ class PathAccount {
     const UsualPath* steps_work = nullptr;     // Of the latest of those that was a solver's.
   };
 
+  static bool is_brief(const Place& place) { return place.op_typical_ns < 100 * kMicro; }
   static bool has_steps_work(const Record& record, const Walked& walked, const PlaceAccount& place);
   bool may_be_new_solver(const Record& record, const PlaceAccount& place);
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
