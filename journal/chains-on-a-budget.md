@@ -46,6 +46,9 @@ Barriers draw apart, so estimates cannot be charged once among them. A culprit g
 - The search for the loop took every long generation to have a chain. Two of 120 generated models got other steps, until long rows borrowed the latest walk's length of path.
 - Only a stop or a lost core seemed to need a claim. But a rank that sleeps in a call after its release is named too.
 - A walk that began at a kept stretch does not know that it is late, so any gap in a path without a cause now reads as not examined.
+- A generation of the usual length seemed to have no room for a delay. But where every one has a delay, each on another rank, that is the usual length. Now a delay of a quarter of a generation always claims.
+- Rows' ops were rounded down by up to 6%, which did no harm while rows were brief. It hid a rank that is 1% slow, so only a solver's are still rounded so.
+- A place's first samples came sooner than before, and so its usual path was known before the work between two solves was. After a restart that work read as seldom.
 
 ## Tests that were rewritten
 
@@ -54,4 +57,6 @@ Barriers draw apart, so estimates cannot be charged once among them. A culprit g
 | `AgentCost.OfASolverOnANoisyMachine` | It wanted a walk for each of 2,450 brief delays in 1.2 s. It now bounds the walks, and wants the largest named. |
 | `WalksBetweenHosts.AskNobodyAboutAnOpThatOnlyLostItsCore` | It wanted a chain in every generation. |
 | `ColumnRecorder.KnowsAUsualTimeThatItLearnsFromTheSmallPartsOfOneTurn` | More of a run's first 100 generations are walked, so it has 1,000. |
+| `test_stretches_of_a_region_are_told_apart_through_a_models_timers` | It looks at those of the last generations that were walked. |
+| `summaries_match_the_records`, a check of the fault tests | It is still exact, and multiplies a record's causes by its `stands_for`. It catches `a-sample-counts-once.patch`. |
 | The sums in `healthy_ops_test.cpp` | They count a sample's causes as often as it stands for. |

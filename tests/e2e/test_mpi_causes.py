@@ -213,7 +213,9 @@ def test_a_delay_ahead_of_a_long_chain_of_halos(lastin, build):  # noqa: F811
 
 def test_stretches_of_a_region_are_told_apart_through_a_models_timers(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 1, build(jobs.OPENMPI, "timers.c"))
-    for answer in saved(lastin)[-20:]:
+    walked = [one for one in saved(lastin)[-30:] if not one["fold"]]
+    assert walked
+    for answer in walked:
         assert any(link["op"] == "dynamics" and link["typical_ns"] > 2.9e6
                    for link in answer["chain"]), answer["chain"]
 
