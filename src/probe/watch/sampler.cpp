@@ -1,6 +1,5 @@
 #include "probe/watch/sampler.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 
 #include <cerrno>
@@ -314,10 +313,8 @@ void collect_samples(std::uint64_t number, bool ended) {
 
 void stop_sampler() {
   for (std::uint16_t lane = 0; lane < Watched::kThreads; ++lane) cancel_signals(lane);
-  for (Source& source : sampler.sources) {
-    while (source.in_use.exchange(true)) sched_yield();
-    source.event.close();
-  }
+  for (Source& source : sampler.sources)
+    source.in_use.exchange(true) ? source.event.stop() : source.event.close();
 }
 
 }  // namespace lastin::watch
