@@ -23,6 +23,19 @@ Blocks of a model with and without the wrappers took turns within one run, on th
 
 So only the spared readings showed. The shared function gained nothing that this could see.
 
+The same on 24 ranks of an idle machine, in three runs that took turns with c366399d:
+
+| Model | Before | After |
+| --- | --- | --- |
+| 40,000 sums a second, each with an exchange of eight messages | 3.6, 4.0, 4.8 | 3.4, 2.6, 2.8 |
+| Ops of 0.22 ms | 0.78, 0.95, 0.92 | **0.90, 1.21, 1.19** |
+| The same through 4 MB, from 8 more frames | 1.7, 1.5, 1.8 | **1.7, 2.2, 2.0** |
+| Ops of 0.6 ms | 0.85, 0.84, 0.88 | 0.60, 0.84, 0.63 |
+
+The middle rows read worse, by about one cold system call in each block of 3 ms. The blocks without wrappers look like long ops, whose alarm is now moved later, inside the timed block. That is a guess, and the wide ring is the other suspect.
+
+With cold caches, about half of what is left is in the kernel: 500 alarms and some 300 readings a second. The other half is spread over about 150 cache lines of code and data in each exchange.
+
 ## What failed, or was set aside
 
 - **Pushing every 4 ms with the same latest ring.** The old alarm is then often the next timer due, and moving that took 7 to 13 us, against 1 to 2.

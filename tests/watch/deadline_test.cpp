@@ -148,5 +148,26 @@ TEST_F(Alarms, GoToTheLargestLossesInANoisyJob) {
   EXPECT_LE(rings, 500) << "in 100 seconds";
 }
 
+// How often a delay is looked at, if the first look gives a sample and the agent wants it.
+int looks_at(std::uint64_t delay_ticks) {
+  int looks = 0;
+  for (std::uint64_t overdue = 0; overdue < delay_ticks; ++looks) {
+    fake->budget.spend(fake->now + overdue, kLookTicks);
+    overdue += fake->budget.next_look_in_ticks(fake->now + overdue, overdue, true);
+  }
+  ++fake->wanted;
+  return looks;
+}
+
+TEST_F(Alarms, RingOftenInARareDelayAndOnceInACommonOne) {
+  for (int delay = 0; delay < 200; ++delay, fake->now += 2'000 * kMs)
+    ASSERT_EQ(looks_at(15 * kMs), 5);
+  int looks = 0;
+  for (int delay = 0; delay < 1'000; ++delay, fake->now += 100 * kMs) looks += looks_at(15 * kMs);
+  EXPECT_LE(looks, 1'100);
+  EXPECT_EQ(fake->budget.next_look_in_ticks(fake->now, 0, false), 3 * kMs)
+      << "until it has a sample";
+}
+
 }  // namespace
 }  // namespace lastin::watch

@@ -139,23 +139,6 @@ void collect(Source& source) {
   source.in_use = false;
 }
 
-// The stretch is overdue, so its samples must outlast those of healthy ones.
-void keep_early_samples(std::uint16_t lane) {
-  const std::uint64_t began_ticks = long_stretches[lane].began_ticks.exchange(kNoStretch);
-  if (began_ticks == kNoStretch) return;
-  collect(sampler.sources[lane]);
-  Watched& shared = *sampler.setup->shared;
-  shared.on_time.each([&](std::uint64_t /*position*/, const Sample& early) {
-    if (early.header.lane != lane || early.header.ticks < began_ticks) return;
-    shared.samples.add([&](Sample& kept) {
-      kept.header = early.header;
-      kept.registers = early.registers;
-      std::copy_n(early.bytes.begin(), std::min<std::size_t>(early.header.size, early.bytes.size()),
-                  kept.bytes.begin());
-    });
-  });
-}
-
 // Returns whether a sample can be expected.
 bool ask_perf_event(const Target& target, bool last_resort = false) {
   const auto overdue = std::span(sampler.sources).subspan(Watched::kThreads);
@@ -266,6 +249,22 @@ void leave_samples_to_watchdog(std::uint16_t lane) {
   set_waking(sampler.sources[lane], true);
 }
 
+void keep_early_samples(std::uint16_t lane) {
+  const std::uint64_t began_ticks = long_stretches[lane].began_ticks.exchange(kNoStretch);
+  if (began_ticks == kNoStretch) return;
+  collect(sampler.sources[lane]);
+  Watched& shared = *sampler.setup->shared;
+  shared.on_time.each([&](std::uint64_t /*position*/, const Sample& early) {
+    if (early.header.lane != lane || early.header.ticks < began_ticks) return;
+    shared.samples.add([&](Sample& kept) {
+      kept.header = early.header;
+      kept.registers = early.registers;
+      std::copy_n(early.bytes.begin(), std::min<std::size_t>(early.header.size, early.bytes.size()),
+                  kept.bytes.begin());
+    });
+  });
+}
+
 Blocked sample_if_blocked(std::uint16_t lane) {
   return take_if_blocked({sampler.setup->shared->threads[lane], lane});
 }
@@ -279,7 +278,6 @@ Blocked sample_overdue(std::uint16_t lane, const Progress& progress) {
       is_interpreted(own) &&
       python.ticks > progress.due_ticks + kInterpretersPatienceMs * sampler.setup->ticks_per_ms;
   const std::uint64_t cpu_ns = may_hang ? timeline::cpu_ns_of(own.thread) : 0;
-  keep_early_samples(lane);
   const Blocked blocked = take_if_blocked(own);
   if (blocked != Blocked::no && may_hang) sampler.setup->on_blocked(python, cpu_ns);
   if (blocked == Blocked::no) sample_running(own);
@@ -304,11 +302,13 @@ bool sample_long_call(std::uint16_t lane, bool is_first) {
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.
-void collect_samples(std::uint64_t number, bool ended) {
-  if (number > sampler.sources.size()) return;
+std::optional<std::uint16_t> collect_samples(std::uint64_t number, bool ended) {
+  if (number > sampler.sources.size()) return std::nullopt;
   Source& source = sampler.sources[number - 1];
   collect(source);
   if (ended) source.event.close();
+  if (ended || source.on_time || source.target.worker) return std::nullopt;
+  return source.target.lane;
 }
 
 void stop_sampler() {

@@ -6,6 +6,8 @@
 // them in the kernel and the thread stays there, or where an interpreter must be prompted.
 #pragma once
 
+#include <optional>
+
 #include "probe/watch/watchdog.h"
 
 namespace lastin::watch {
@@ -28,11 +30,14 @@ enum class Blocked : std::uint8_t { no, on_file, elsewhere };
 // OpenMP threads that are at work.
 Blocked sample_if_blocked(std::uint16_t lane);
 Blocked sample_overdue(std::uint16_t lane, const Progress& progress);
+// As its stretch becomes overdue, whose samples must then outlast those of healthy ones.
+void keep_early_samples(std::uint16_t lane);
 // For a thread that a signal's handler may be keeping from its call. It never takes a signal. False
 // if the thread is plainly in none, which an empty sample then says if earlier ones may not.
 bool sample_long_call(std::uint16_t lane, bool is_first);
 // With the number of a descriptor that is readable, or has hung up since its thread has `ended`.
-void collect_samples(std::uint64_t number, bool ended);
+// Gives the lane, if that is an overdue one's own thread.
+std::optional<std::uint16_t> collect_samples(std::uint64_t number, bool ended);
 void stop_sampler();
 
 }  // namespace lastin::watch

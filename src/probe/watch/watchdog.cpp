@@ -22,9 +22,7 @@ namespace {
 using timeline::Watched;
 
 constexpr std::uint64_t kWatchdogSliceNs = 100'000;
-// Looks are this far apart, or a part of the time that the stretch has been overdue.
-constexpr std::uint64_t kLookEveryMs = 3;
-constexpr std::uint64_t kOverdueToALook = 3;
+constexpr std::uint64_t kLookEveryMs = LookBudget::kLookEveryMs;
 constexpr std::uint64_t kWaitToALook = 4;
 constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
 // By then the signal of the latest look has come, even at 100 ticks a second.
@@ -38,6 +36,9 @@ struct Alarm {
   std::uint64_t due_ticks = 0;
   std::uint64_t on_file_ticks = 0;
   std::uint64_t call_due_ticks = 0;  // Of the long call that was last looked at.
+  // Of the stretch that was last overdue, and the head of the samples as it became so.
+  std::uint32_t overdue_serial = 0;
+  std::uint64_t samples_before = 0;
 };
 
 struct Watchdog {
@@ -62,6 +63,14 @@ std::uint64_t look_at_call(std::uint16_t lane, const Progress& progress) {
   return sample_long_call(lane, is_first) ? (now - due) / 2 : 0;
 }
 
+// Only for a stretch of work that is overdue.
+std::uint64_t next_look_in_ticks(std::uint16_t lane, const Progress& progress) {
+  const std::uint64_t now = watchdog.setup.ticks();
+  return watchdog.budget.next_look_in_ticks(
+      now, now - std::min<std::uint64_t>(now, progress.due_ticks),
+      watchdog.setup.shared->samples.head() != watchdog.by_lane[lane].samples_before);
+}
+
 std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   if (progress.in_call()) return look_at_call(lane, progress);
   const std::uint64_t ms = watchdog.setup.ticks_per_ms;
@@ -69,21 +78,45 @@ std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   const std::uint64_t due = progress.due_ticks;
   // The alarm's clock and the ticks do not quite agree.
   const bool on_time = now + ms < due;
+  Alarm& alarm = watchdog.by_lane[lane];
+  if (const std::uint32_t serial = progress.serial;
+      !on_time && std::exchange(alarm.overdue_serial, serial) != serial) {
+    keep_early_samples(lane);
+    alarm.samples_before = watchdog.setup.shared->samples.head();
+  }
   const Blocked blocked = on_time ? sample_if_blocked(lane) : sample_overdue(lane, progress);
   if (blocked == Blocked::on_file) progress.awaited_file = true;
   if (on_time) {
     // A run that always waits long for its file must not fill the ring of samples.
-    Alarm& alarm = watchdog.by_lane[lane];
     if (blocked != Blocked::on_file || alarm.due_ticks != due) alarm.on_file_ticks = now;
     alarm.due_ticks = due;
     const std::uint64_t spacing = (now - alarm.on_file_ticks) / kWaitToALook;
     return std::min(std::max(kLookEveryMs * ms, spacing), due - now);
   }
   // It may have lost the core meanwhile.
-  const std::uint64_t spent = std::min(watchdog.setup.ticks() - now, ms) + kWakingUs * ms / 1'000;
+  const std::uint64_t spent =
+      std::min(watchdog.setup.ticks() - now, ms / 10) + kWakingUs * ms / 1'000;
   watchdog.budget.spend(now, spent);
-  return std::max({kLookEveryMs * ms, (now - std::min(now, due)) / kOverdueToALook,
-                   watchdog.budget.patience_ticks(now) / 2});
+  return next_look_in_ticks(lane, progress);
+}
+
+// Unless the stretch with that serial has ended.
+void look_again(std::uint16_t lane, const Progress& progress, std::uint32_t serial,
+                std::uint64_t in_ticks) {
+  if (in_ticks == 0 || progress.serial != serial) return;
+  set_alarm(lane, in_ticks);
+  // That may have replaced the thread's own alarm for its next stretch.
+  if (progress.serial != serial) set_alarm(lane, kLookEveryMs * watchdog.setup.ticks_per_ms);
+}
+
+// The sample that a look has asked for has come, so the next look may be put off.
+void on_sampled(std::uint16_t lane) {
+  const Alarm& alarm = watchdog.by_lane[lane];
+  const Progress* const progress = alarm.progress;
+  if (progress == nullptr || progress->in_call()) return;
+  const std::uint64_t in_ticks = next_look_in_ticks(lane, *progress);
+  if (in_ticks >= 2 * kLookEveryMs * watchdog.setup.ticks_per_ms)
+    look_again(lane, *progress, alarm.overdue_serial, in_ticks);
 }
 
 void* run_watchdog(void* /*unused*/) {
@@ -107,7 +140,8 @@ void* run_watchdog(void* /*unused*/) {
       continue;
     }
     if (rung.data.u64 != 0) {
-      collect_samples(rung.data.u64, (rung.events & EPOLLHUP) != 0);
+      if (const auto lane = collect_samples(rung.data.u64, (rung.events & EPOLLHUP) != 0))
+        on_sampled(*lane);
       continue;
     }
     if (const int count = epoll_wait(watchdog.alarms, &rung, 1, 0); count != 1) {
@@ -118,11 +152,7 @@ void* run_watchdog(void* /*unused*/) {
     const Progress* const progress = watchdog.by_lane[lane].progress;
     if (progress == nullptr || !watchdog.running) continue;
     const std::uint32_t serial = progress->serial;
-    const std::uint64_t again_in_ticks = look(lane, *progress);
-    if (again_in_ticks == 0 || progress->serial != serial) continue;
-    set_alarm(lane, again_in_ticks);
-    // That may have replaced the thread's own alarm for its next stretch.
-    if (progress->serial != serial) set_alarm(lane, kLookEveryMs * watchdog.setup.ticks_per_ms);
+    look_again(lane, *progress, serial, look(lane, *progress));
   }
   stop_sampler();
   close_threads_files();
