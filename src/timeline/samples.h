@@ -99,9 +99,9 @@ struct Watched {
   std::array<std::atomic<std::int32_t>, kThreads> threads;  // By lane; 0 if it is not watched.
   std::atomic<std::uint32_t> wanted;  // The agent counts the delays that it needed a stack for.
   ChoreClock chores;
-  Ring<std::uint64_t, 8> continued;   // The ticks at which stops ended.
-  SampleRing samples;                 // Of stretches that have become overdue, from their start.
-  SampleRing on_time;                 // Of all long stretches, where that needs no signal.
+  Ring<std::uint64_t, 8> continued;  // The ticks at which stops ended.
+  SampleRing samples;                // Of stretches that have become overdue, from their start.
+  SampleRing on_time;                // Of all long stretches, where that needs no signal.
 };
 
 }  // namespace lastin::timeline
