@@ -3,7 +3,7 @@
 ## Problem
 
 On 1,000 processes and 32 cores, profiling cost 4 to 6% of a step. The prototypes' figures, which models measured, left a part of that unexplained, and the root was suspected.
-So parts were left out one after another at full size, on graph 8830, in six rounds of 100 steps. The machine's host took a fifth of its time, so step times say little, and these are CPU times in us a step.
+So parts were left out one after another at full size (`alternatives/parts_left_out.patch`, which applies to 4d788289), on graph 8830, in six rounds of 100 steps. The machine's host took a fifth of its time, so step times say little, and these are CPU times in us a step.
 
 | Left out | A node | Node 0 | From the last arrival to node 0's next op | To the mean node's |
 | --- | --- | --- | --- | --- |
@@ -36,6 +36,27 @@ What an op must decide at once is its excess and its branch. Everything else is 
 - The kind, the entry and the worker's state are fetched together, as soon as the op's body returns.
 
 The rules of judging are unchanged, so there is no fallback, and no program loses the gain.
+
+## What is left
+
+The same at full size afterwards, in eight rounds, together with parking, the hot heap and cheaper stamps ([crowded-hosts.md](crowded-hosts.md)). The host took up to a quarter of the time in five rounds, so a node's figures are good only to about 20 us.
+
+| Left out | A node | Node 0 |
+| --- | --- | --- |
+| Nothing | 780 | 2,211 |
+| Questions to peers | 804 | 1,976 |
+| Walks and records too | 778 | 1,495 |
+| Outliers, the ring, judging and histograms too | 770 | 1,313 |
+| Stamps too | 756 | 1,302 |
+| All, with `--profile off` | 732 | 1,123 |
+
+So profiling adds about 50 us where it added 163, on a baseline that fell by over a quarter. A step's slowdown is still not under 2%: fresh graphs read 0.9 to 4.7%, with controls of up to 2.4.
+The changes above were not timed one by one. By `perf` on 66 processes and four busy cores, all of them together took the added time from 147 us to 104, in one run each.
+
+The rest is spread thin. In that profile the largest items are copying origins into events (7 us), fetching the op's footprint (4), and the longer datagrams (6). With no ring and no stamps, about 24 us remain at full size:
+the tree's record, the clock readings, and the origins that events and mail carry. An origin is 136 bytes, and 80 look possible.
+
+Two wrong guesses: I expected the hot heap alone to hide the profiler's cost, and it did not while outliers lay outside it. And I expected one miss a wake-up, but the profile also shows misses after each send, probably since the receiver then takes the core.
 
 ## Walks and questions
 

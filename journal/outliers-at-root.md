@@ -23,6 +23,9 @@ and only what has happened since. A walk that folds, or meets an earlier chain, 
 An old summary stands for later ones only with the outliers that all of them have, and only while each open generation's largest is among those. Otherwise the later one is kept too.
 If that list overflows, a generation whose cause may be forgotten is dropped, as with evictions.
 
+With a delay in every step, a simulated message between neighbours went from 202 bytes to at most 40, and a trigger from 228 to at most 64. Its time was measured only together with [other changes](an-op-on-a-crowded-core.md).
+`PathSummaryStream.RefusesWordsThatItNeverHadAndOutliersThatAreTooLong` writes a summary's form by hand, and now doubles it.
+
 ## Prices
 
 - Only barriers rooted at node 0 gain, and none of another runtime.
