@@ -59,7 +59,7 @@ By `perf` with call graphs, in us for a node's step, before these changes. It ha
 | Part | us | What was done |
 | --- | --- | --- |
 | A stamped send, over a plain one | 6.7 | It took 24 us against 11: a second, cold socket, and a route lookup. Any control message forces that lookup, even on a connected socket. Now the flags are set around a plain send. |
-| Reading its stamps back | 5 | Fewer stamps, as below |
+| Reading its stamps back | 5 | Fewer stamps were tried, as below |
 | Receive stamps in the kernel, and their control message | 5.4 | The inbox is one page, and is prefetched |
 | Reading the clocks, and placing a stamp | 6.2 | Nothing. See below. |
 | Pairing readings, and updating brackets | 8.4 | Within a host, plain readings go five times a second. On a tree they never beat the last stamp, and off it a bracket only times mail. |
@@ -70,8 +70,8 @@ Placing them by an old reading, as the prototype did for a gain of 1 ± 4, would
 
 Stamping only where two arrivals are close cannot work for a winner that goes in band. The brackets must be tight when the combiner compares, which is when it first learns that the two are close.
 
-What does decide is the level. Nine edges in ten end at a leaf, but only one of the three on an arrival's way. So on a crowded host a leaf's edge is stamped every 300 ms and the others every 50,
-which is half as many stamps in all (`net/stamp_pace.h`). In the mesh's test the error grows by up to 5%. `bench.accuracy` with 125 nodes on four cores, and a gap of 10 us:
+What does decide is the level. Nine edges in ten end at a leaf, but only one of the three on an arrival's way. So I stamped a leaf's edge every 300 ms and the others every 50,
+which is half as many stamps in all (`alternatives/stamps_by_level.patch`). In the mesh's test the error grew by about 5%. `bench.accuracy` with 125 nodes on four cores, and a gap of 10 us:
 
 | | The last node is alone | Error, us |
 | --- | --- | --- |
@@ -79,10 +79,36 @@ which is half as many stamps in all (`net/stamp_pace.h`). In the mesh's test the
 | Every edge at 100 ms | 100% of 333, 99% of 316 | 5.3, 5.2 |
 | By level | 99.4% of 351, 100% of 357, and 95% of 85 while the machine spoilt half the trials | 5.1, 4.9, 5.2 |
 
+A gap of 7 us, at the edge of what can be told, was told in 47 and 43% of the trials by 0.4.0, in 38 and 48% at 100 ms, and in 34 and 42% by level.
+With 1,000 nodes on 32 cores and 10 us, the last node was alone in only 84.5% of 382, with an error of 6.0 us. The old pace was not run on that machine, so the loss may not be this change's.
+But its gain, about 5 us by arithmetic, was never measured either, so **it was taken out**. Every edge is stamped at 100 ms, as before.
+
+## At full size
+
+0.4.0 against these changes together with the tracer's, on a 32-core AMD EPYC VM. Stamps were still paced by level. Each of three rounds ran `lastin replay --transport udp` for 80 steps,
+with both builds and profiling on and off in random order. The graphs were drawn after the tuning, and all generations were saved. The figures are each round's slowdown in percent.
+
+| 1,000 processes | 0.4.0 | Now | Step now against 0.4.0: off, on |
+| --- | --- | --- | --- |
+| Graph 4417. A control read 2.4, 0.1 and 0.4. | 3.7, 1.8, 5.4 | 4.0, 1.9, 4.7 | -3.6, -3.7 |
+| Graph 7726 | 2.3, 3.3, 2.1 | 0.9, 2.0, 2.5 | -1.3, -2.0 |
+| Graph 4417, four workers | 14.9, 4.3, -1.6 | 10.8, 3.7, 8.9 | -7.1, -5.2 |
+| Graph 4417, as one host | -7.4, 3.2, 4.4 | 4.9, 2.0, 2.6 | -4.4, -1.4 |
+
+**So steps are shorter, and the slowdown is not shown to be smaller.** The promise of 2% is missed. Runs this short are too noisy to show a change of one point.
+
+corrin on 4,096 processes took 64.0, 58.2 and 63.6 ms a step with profiling, and 55.1, 49.2 and 53.6 without. The aim was 55 with it.
+
+What is left has no large part. On 1,000 nodes, the largest additions in a profile are the copies of an origin (5 us), copying and signing bytes (6), the ring's entry (8), outliers (7),
+and receive stamps with their clock readings (10). That machine lost a fifth of its time to others, so these are rough.
+
 ## The start and the end
 
 Each node inherits the sockets of all later ones, and closed them by listing `/proc/self/fd`. The kernel made N²/2 inodes, which the launcher freed in `wait4`.
 With `close_range`, the prototype's run of three steps on 4,096 nodes and eight cores fell from 38.5 s to 2.9.
+On 32 cores, a profiled run of 4,096 now takes 2.2 to 3.3 s more than its steps. A run of three steps on 8,192 took 11.3 s, once, so something still grows faster than the nodes.
+
+16,384 were not tried. Their 49,152 threads exceed those machines' `kernel.pid_max` of 32,768, and their two UDP ports each exceed Linux's default range.
 
 ## Wrong guesses
 

@@ -213,44 +213,6 @@ RC_GTEST_PROP(Mesh, SendsFewReadingsWithinAHostAndKeepsATreesBracketTight, ()) {
   RC_ASSERT(std::ranges::count_if(child.said, has_reading) <= (of_tree ? 60 : 11));
 }
 
-RC_GTEST_PROP(Mesh, StampsTheEdgesOfLeavesLessOnACrowdedHostWithNearlyTheSameError, ()) {
-  struct Result {
-    std::array<std::ptrdiff_t, 4> stamps{};  // By sender.
-    Nanos error_ns = 0;                      // The mean, from node 3 up to node 0.
-  };
-  const std::array<DriftingClock, 5> clocks;
-  const auto run = [&](bool crowded) {
-    Network network(clocks.size(), false, {}, 1, crowded);
-    for (Network::End& end : network.ends) end.clock = clocks[raw(end.mesh.self())];
-    for (const auto& [child, parent] : {std::pair(1U, 0U), {2, 1}, {3, 2}, {4, 0}})
-      network.ends[child].mesh.watch(NodeId{parent});
-    Result result;
-    constexpr int kSteps = 120;
-    for (int step = -kSteps; step < kSteps; ++step) {
-      for (const auto& [from, to] : {std::pair(0U, 1U), {1, 2}, {2, 3}, {3, 2}, {2, 1}, {1, 0}}) {
-        Network::End& sender = network.ends[from];
-        if (step < 0) sender.said.clear();
-        sender.mesh.send(NodeId{to}, message_of(MessageType::mail, ""));
-        network.run_for(to == 3 ? 20 * kMilli : kMilli);
-        if (step < 0 || to > from) continue;
-        result.error_ns +=
-            network.ends[to].bracket->to_local(PeerTime{sender.now().ns}).bounds.error_ns();
-      }
-    }
-    result.error_ns /= kSteps;
-    for (std::size_t node = 0; node < 4; ++node) {
-      result.stamps[node] = std::ranges::count_if(
-          network.ends[node].said,
-          [](const std::string& bytes) { return Datagram::decode(bytes).stamped; });
-    }
-    return result;
-  };
-  const Result usual = run(false);
-  const Result crowded = run(true);
-  RC_ASSERT(5 * crowded.stamps[3] < 2 * usual.stamps[3]);
-  RC_ASSERT(10 * crowded.error_ns < 11 * usual.error_ns);
-}
-
 RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
   Network network(2, one_in(2), draw_weather(), 1, one_in(2));
   if (one_in(2)) network.ends[1].mesh.watch(NodeId{0});
