@@ -58,5 +58,5 @@ Barriers draw apart, so estimates cannot be charged once among them. A culprit g
 | `WalksBetweenHosts.AskNobodyAboutAnOpThatOnlyLostItsCore` | It wanted a chain in every generation. |
 | `ColumnRecorder.KnowsAUsualTimeThatItLearnsFromTheSmallPartsOfOneTurn` | More of a run's first 100 generations are walked, so it has 1,000. |
 | `test_stretches_of_a_region_are_told_apart_through_a_models_timers` | It looks at those of the last generations that were walked. |
-| `summaries_match_the_records`, a check of the fault tests | It is still exact, and multiplies a record's causes by its `stands_for`. It catches `a-sample-counts-once.patch`. |
+| `summaries_match_the_records`, a check of the fault tests | It is still exact, and multiplies a record's causes by its `stands_for`. It catches `a-sample-counts-too-seldom.patch`. |
 | The sums in `healthy_ops_test.cpp` | They count a sample's causes as often as it stands for. |
