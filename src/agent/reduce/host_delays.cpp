@@ -30,6 +30,15 @@ Nanos delay_in_call_ns(const LaneHistory& lane, const Stretch& call) {
   return own_ns < kNamedDelayNs ? 0 : std::min(own_ns, call.to - call.from - lane.mean_ns(call));
 }
 
+// A rank holds its runs against their op's mean. Many delays raise that, and lesser ones then pass
+// for routine.
+bool raise_their_means(std::span<const Stretch> notable, Nanos within_ns) {
+  constexpr Nanos kMostDelayedOneIn = 32;
+  Nanos work_ns = 0;
+  for (const Stretch& stretch : notable) work_ns += stretch.call ? 0 : stretch.to - stretch.from;
+  return work_ns > within_ns / kMostDelayedOneIn;
+}
+
 }  // namespace
 
 void HostDelays::note_gap(RunTime from, RunTime to) {
@@ -53,11 +62,14 @@ void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, Run
   for (const Stretch& stretch : lane.notable(seen, horizon))
     note(stretch,
          stretch.call ? delay_in_call_ns(lane, stretch) : delay_in_work_ns(rank, lane, stretch));
+  const bool hides_delays = raise_their_means(lane.notable(seen, horizon), horizon - seen);
   // Where an op varies widely, a run can lose its core and yet be routine.
-  if (lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
+  if (hides_delays || lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
     for (const Stretch& stretch : lane.kept_times(seen, horizon)) {
-      if (stretch.to - stretch.from >= kNamedDelayNs)
-        note(stretch, lane.lost(stretch.from, stretch.to).kept_off_ns());
+      if (stretch.to - stretch.from < kNamedDelayNs) continue;
+      const Nanos work_ns =
+          hides_delays && !stretch.call ? delay_in_work_ns(rank, lane, stretch) : 0;
+      note(stretch, std::max(work_ns, lane.lost(stretch.from, stretch.to).kept_off_ns()));
     }
   }
   seen = std::max(seen, latest);
@@ -84,14 +96,16 @@ void HostDelays::update(Ranks& ranks, RunTime horizon) {
 
 void HostDelays::mark(std::span<Row> rows, std::optional<RunTime> since) const {
   if (rows.empty()) return;
-  const RunTime began = since.value_or(rows.front().last.time - kFirstRowNs);
+  // A row's time may be another host's, and after an outage that can be milliseconds too late.
+  const RunTime began =
+      since.value_or(rows.front().last.time - kFirstRowNs) - rows.front().last.error_ns;
   const auto raise = [&](RunTime from, RunTime to, std::uint32_t length_us) {
     if (to <= began) return;
     auto row =
         std::ranges::lower_bound(rows, from, {}, [](const Row& one) { return one.last.time; });
     for (; row != rows.end(); ++row) {
       row->delay_us = std::max(row->delay_us, length_us);
-      if (row->last.time >= to) break;
+      if (row->last.time - row->last.error_ns >= to) break;
     }
   };
   raise(began, forgotten_until_, Row::kAnyDelayUs);

@@ -35,7 +35,8 @@ void PlaceClaims::hold_against(const Baseline& usual) {
   plain_ns_ = std::min(usual.limit_ns(), kLeastSeldomLengthNs - 1);
 }
 
-Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos delay_ns) {
+Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos delay_ns,
+                                 Nanos error_ns) {
   const float interval_us = duration_ns < kLeastSeldomLengthNs
                                 ? 0
                                 : in_us(triggered - std::exchange(latest_long_, triggered));
@@ -48,9 +49,10 @@ Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos del
       delay_ns < Row::kAnyDelayUs * kMicro && kMuchOfAGeneration * delay_ns >= duration_ns;
   const Nanos quickest_ns =
       may_be_usual ? 0 : usual_->median_ns - kQuickestSpreads * usual_->spread_ns;
-  const Nanos room_ns = duration_ns - std::max<Nanos>(quickest_ns, 0);
+  const Nanos longest_ns = duration_ns + error_ns;
+  const Nanos room_ns = longest_ns - std::max<Nanos>(quickest_ns, 0);
   const bool held_up =
-      delay_ns > 0 && duration_ns >= kNamedDelayNs && (unusual || 2 * room_ns >= kNamedDelayNs);
+      delay_ns > 0 && longest_ns >= kNamedDelayNs && (unusual || 2 * room_ns >= kNamedDelayNs);
   if (held_up) loss_ns = std::max(loss_ns, std::min(delay_ns, room_ns));
   if (loss_ns >= kSureLossNs) return {};
   if (unusual || held_up) {

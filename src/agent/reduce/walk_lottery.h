@@ -35,16 +35,16 @@ struct Claim {
 class PlaceClaims {
  public:
   void hold_against(const Baseline& usual);
-  // `delay_ns` is as in Row.
-  Claim judge(RunTime triggered, Nanos duration_ns, Nanos delay_ns) {
+  // `delay_ns` is as in Row. By hosts' clocks it may have been `error_ns` longer.
+  Claim judge(RunTime triggered, Nanos duration_ns, Nanos delay_ns, Nanos error_ns = 0) {
     if (duration_ns > plain_ns_ || delay_ns > 0 || triggered >= sample_due_) [[unlikely]]
-      return judge_closely(triggered, duration_ns, delay_ns);
+      return judge_closely(triggered, duration_ns, delay_ns, error_ns);
     return {in_us(duration_ns), Need::none};
   }
 
  private:
   static float in_us(Nanos time_ns) { return static_cast<float>(time_ns) * 1e-3F; }
-  Claim judge_closely(RunTime triggered, Nanos duration_ns, Nanos delay_ns);
+  Claim judge_closely(RunTime triggered, Nanos duration_ns, Nanos delay_ns, Nanos error_ns);
 
   Nanos plain_ns_ = -1;  // Up to this, one is short and took its usual time.
   RunTime sample_due_;
