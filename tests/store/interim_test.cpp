@@ -100,6 +100,7 @@ class InterimInAJob : public testing::Test {
 
 TEST_F(InterimInAJob, TheFileStaysSmallKeepsWhatIsNotReplacedAndGoesWithTheLast) {
   store(1, "of a lost host");
+  EXPECT_TRUE(read().empty());  // Ops wait for sums.
   const std::string large(100'000, 'x');
   for (int version = 0; version < 50; ++version) {
     if (version == 25) file_.emplace(folder_, Slot{0});
@@ -114,7 +115,7 @@ TEST_F(InterimInAJob, TheFileStaysSmallKeepsWhatIsNotReplacedAndGoesWithTheLast)
 }
 
 TEST_F(InterimInAJob, ADamagedOrMissingFileCostsOnlyWhatItHeld) {
-  for (const std::uint64_t slot : {0, 1, 2}) store(slot, "old");
+  for (const std::uint64_t slot : {0, 4, 8}) store(slot, "old");
   file_.emplace(folder_, Slot{0});
   std::string bytes = get_file(folder_.interim(Slot{0}));
   bytes[bytes.find("old")] ^= 1;

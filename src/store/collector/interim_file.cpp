@@ -14,6 +14,13 @@ namespace {
 // A new name is dear on a shared file system.
 constexpr std::size_t kLeastReplacedBytes = 256U << 10;
 
+// Readers use ops only once there are newer sums, which come every few seconds.
+bool is_worth_a_sync(const Parcel& parcel) {
+  return std::ranges::any_of(parcel.entries, [](const Entry& entry) {
+    return entry.bytes.empty() || kind_of_interim(entry.first - kFirstInterim) == InterimKind::sums;
+  });
+}
+
 std::vector<Row> all_interim_rows(Disk& disk) {
   const std::string table = rows::key(rows::kInterim);
   return disk.scan(table, rows::past(table));
@@ -36,8 +43,8 @@ void InterimFile::take_from(Request& request) {
 }
 
 void InterimFile::store() try {
+  if (std::ranges::none_of(taken_, is_worth_a_sync)) return;
   const std::vector<Parcel> parcels = std::exchange(taken_, {});
-  if (parcels.empty()) return;
   if (!disk_) open();
   for (const Parcel& parcel : parcels) {
     Archive(*disk_).put_interim(parcel);

@@ -21,7 +21,8 @@ class InterimFile {
 
   // Moves the request's interim parcels here.
   void take_from(Request& request);
-  // Syncs them. Call it once the rest of those requests is stored, which may be what replaces them.
+  // Syncs them, unless all are ops. Call it once the rest of those requests is stored, which may be
+  // what replaces them.
   void store();
 
   // For a reader, as Archive::interim(). Nothing if the file is missing or damaged.
