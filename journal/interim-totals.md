@@ -33,4 +33,9 @@ Then four hosts in network namespaces sent made-up pieces for 32 such hosts thro
 | Part | CPU, in ms a second |
 | --- | --- |
 | Each host, all at once: 0.6 to 0.8 ms for sums, and 2.1 to 3.2 ms with ops | 0.26 |
-COSTS
+| The first agent's receiving | Lost in the noise of 0.5 |
+| The shipper | 0.23 |
+| Each collector, with a sync in every burst that brought a piece | 0.44 to 0.70 |
+
+If none of that overlaps it is 1.0 to 1.3 ms a second, which is at or just over the aim. The collectors now sync about a third as often, which has not been measured. Nor has the slowdown itself.
+Each collector's second file had 4.7 MB after 134 s, and is bounded by twice what is live. Hosts with few ranks cost more in all, since each piece repeats its ops' names.

@@ -16,7 +16,8 @@ constexpr Nanos kFirstRowNs = 25 * kMilli;
 Nanos delay_in_work_ns(Rank& rank, const LaneHistory& lane, const Stretch& work) {
   const Nanos length_ns = work.to - work.from;
   const std::optional<Baseline>& usual = rank.baseline(work.op);
-  if (!usual) return length_ns - lane.mean_ns(work);
+  // A host that is cut off learns no baseline, and the mean holds the earlier delays.
+  if (!usual) return std::min(2 * (length_ns - lane.mean_ns(work)), length_ns);
   // The run itself may have been a quick one.
   return usual->unusual(length_ns) ? length_ns - usual->median_ns + 2 * usual->spread_ns : 0;
 }
