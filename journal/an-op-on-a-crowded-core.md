@@ -51,7 +51,7 @@ The same at full size afterwards, in eight rounds, together with parking, the ho
 | All, with `--profile off` | 732 | 1,123 |
 
 So profiling adds about 50 us where it added 163, on a baseline that fell by over a quarter. A step's slowdown is still not under 2%: fresh graphs read 0.9 to 4.7%, with controls of up to 2.4.
-The changes above were not timed one by one. By `perf` on 66 processes and four busy cores, all of them together took the added time from 147 us to 104, in one run each.
+The changes above were not timed one by one. By `perf` on 66 processes and four busy cores, they and those of crowded-hosts.md together took the added time from 147 us to 104, in one run each.
 
 The rest is spread thin. In that profile the largest items are copying origins into events (7 us), fetching the op's footprint (4), and the longer datagrams (6). With no ring and no stamps, about 24 us remain at full size:
 the tree's record, the clock readings, and the origins that events and mail carry. An origin is 136 bytes, and 80 look possible.
