@@ -12,7 +12,7 @@ Percent of a core for 128 ranks, with 20 planted delays a second, in single runs
 | 400, and one op in 20 up to five times as long | 27 to 30 | 4.1 | 2.2 |
 | 4,000 | | | 1.75 |
 
-The floor is about 0.2. At 400 sums a fifth of what is left is the search of peers' rings, a tenth the arrivals, and a seventh what is read of every rank in each turn. Most of the rest is in walks.
+At 400 sums, 24 ranks took 0.85 and 256 took 2.0. The floor for 128 is about 0.2. At 400 sums a fifth of what is left is the search of peers' rings, a tenth the arrivals, and a seventh what is read of every rank in each turn. Most of the rest is in walks.
 That last part is about 4 us for a rank, since the heads of its rings lie in 13 pages.
 
 | Tried | Result |

@@ -33,6 +33,7 @@ The same on 24 ranks of an idle machine, in three runs that took turns with c366
 | Ops of 0.6 ms | 0.85, 0.84, 0.88 | 0.60, 0.84, 0.63 |
 
 The middle rows read worse, by about one cold system call in each block of 3 ms. The blocks without wrappers look like long ops, whose alarm is now moved later, inside the timed block. That is a guess, and the wide ring is the other suspect.
+In blocks of 20 ms on four ranks of a busy machine, it read 0.4 to 1.0 after, and -0.4 to 2.4 before, which settles nothing.
 
 With cold caches, about half of what is left is in the kernel: 500 alarms and some 300 readings a second. The other half is spread over about 150 cache lines of code and data in each exchange.
 

@@ -32,7 +32,7 @@ So it gives them back for any rank's own delay of 8 ms or more.
 All that gained nothing on a model whose ops take 5 to 6 ms, and one in ten up to 20 ms more. On 24 ranks of an idle machine the watchdogs woke 1,110 to 1,177 times a second before, and 1,110 to 1,119 after.
 Those delays are real, so the agent paid for every look. But a look every 3 ms takes 2% of a delay, from the rank that all others wait for.
 So there is a second budget, for all looks. Past it, a delay that has a sample gets the next only 20 ms later.
-On three ranks of a busy machine, in one run each, the watchdogs then woke 74 times a second, against 316 before any of this. The first run was the more disturbed: 24 ranks had woken at a rate of 140 for three.
+On three ranks of a busy machine, in two runs each, the watchdogs then woke 74 and 87 times a second, against 316 and 300 at c366399d. That was not repeated on 24.
 
 The spread could at first be as long as the op, and came on top of the patience. A look that lost its core counted as up to 1 ms. On a loaded machine with only the signal,
 delays of 20 ms in an op of 50 then had a stack in 2 to 5 of 8 steps. The spread now stops at a quarter, the larger of the two counts, and a look costs 0.16 ms at most.
