@@ -12,6 +12,7 @@
 #include "query/catalog.h"
 #include "store/reader/store.h"
 #include "support/built_files.h"
+#include "support/replaced_new.h"
 
 namespace {
 
@@ -20,25 +21,13 @@ std::atomic<std::int64_t> allocations_left = INT64_MAX;
 std::atomic<std::int64_t> failures_left = 0;
 thread_local bool own_allocations_fail = false;
 
+}  // namespace
+
 bool allocation_fails() {
   std::array<char, 16> name{};
   if (failures_left > 0) prctl(PR_GET_NAME, name.data());
   return own_allocations_fail || (std::string_view(name.data()) == "lastin-ship" &&
                                   --allocations_left < 0 && --failures_left >= 0);
-}
-
-}  // namespace
-
-[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
-  return allocation_fails() ? nullptr : std::malloc(bytes);
-}
-[[gnu::noinline]] void* operator new(std::size_t bytes) {
-  if (void* memory = operator new(bytes, std::nothrow)) return memory;
-  throw std::bad_alloc();
-}
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, std::size_t /*bytes*/) noexcept {
-  std::free(memory);
 }
 
 namespace lastin {

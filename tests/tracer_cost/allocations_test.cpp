@@ -1,11 +1,10 @@
 // On a crowded core each allocation is a cold page or two, so an op's path must have none.
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "base/hot_heap.h"
 #include "inband/tracer.h"
 #include "support/fake_post.h"
+#include "support/replaced_new.h"
 
 namespace {
 
@@ -13,17 +12,9 @@ std::size_t allocations = 0;  // NOLINT(*-non-const-global-variables)
 
 }  // namespace
 
-[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+bool allocation_fails() {
   ++allocations;
-  return std::malloc(bytes);
-}
-[[gnu::noinline]] void* operator new(std::size_t bytes) {
-  if (void* memory = operator new(bytes, std::nothrow)) return memory;
-  throw std::bad_alloc();
-}
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, std::size_t /*bytes*/) noexcept {
-  std::free(memory);
+  return false;
 }
 
 namespace lastin {
