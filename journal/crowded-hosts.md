@@ -83,6 +83,10 @@ A gap of 7 us, at the edge of what can be told, was told in 47 and 43% of the tr
 With 1,000 nodes on 32 cores and 10 us, the last node was alone in only 84.5% of 382, with an error of 6.0 us. The old pace was not run on that machine, so the loss may not be this change's.
 But its gain, about 5 us by arithmetic, was never measured either, so **it was taken out**. Every edge is stamped at 100 ms, as before.
 
+What remains may still have widened the error a little. In five pairs of runs at 7 us it was 5.26 us against 5.20, and the gap was told in 43% of the trials against 48%, while runs of one build ranged from 34 to 51.
+In one of 7,200 generations, on a busy machine, the truly last node was neither first nor in `last`. That record was not kept, and 0.4.0 had no such case in 3,600.
+An interrupt between a body's noted end and the runtime's reading would explain it, but that is a guess.
+
 ## At full size
 
 0.4.0 against these changes together with the tracer's, on a 32-core AMD EPYC VM. Stamps were still paced by level. Each of three rounds ran `lastin replay --transport udp` for 80 steps,
@@ -109,6 +113,11 @@ With `close_range`, the prototype's run of three steps on 4,096 nodes and eight 
 On 32 cores, a profiled run of 4,096 now takes 2.2 to 3.3 s more than its steps. A run of three steps on 8,192 took 11.3 s, once, so something still grows faster than the nodes.
 
 16,384 were not tried. Their 49,152 threads exceed those machines' `kernel.pid_max` of 32,768, and their two UDP ports each exceed Linux's default range.
+
+## Faults on a crowded host
+
+No fault test has over 16 nodes to a core, so only the mesh's tests lose datagrams under the longer waits. By hand, with 125 nodes on four cores: a relay that was stopped for 1.5 s was named,
+with all generations saved, and a killed one ended the run in 1.7 s, with its name.
 
 ## Wrong guesses
 
