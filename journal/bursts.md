@@ -36,3 +36,33 @@ Only plain bursts of 320 ms save a record within a second, so they won. No sched
 - **The shipper keeps to bursts at any pace,** and rests only if the writer says that no entry is saved later for it. It listens while it connects, claims a log or works off a backlog. One failing collector is tried again in bursts, and two at once.
 - **A long wait brings the quick pace only for its first 3 s.** An output server that waits all night would have kept the whole job at it.
 - **Timers wake an agent while walks wait for baselines.** Otherwise each level of the tree held those for a turn. The simulator had hidden this, since it served every timer on time; now it wakes an agent as the process does.
+- **Agents wait up to 1.5 ms for the burst's fix.** With 0.25 ms it often came just after their turn. The median `error_ns` between four hosts at 400 sums was then 3.6 to 3.7 us, and is now 2.0 to 2.6.
+  With a turn every 40 ms it was 1.1 to 1.2, so ties are still twice as wide. A guess is that each fix has only the latest eight collectives, and comes half as often.
+- **Windows of totals end in light steps** ([bugs/totals-end-a-burst-late.md](bugs/totals-end-a-burst-late.md)), and whatever counted turns now counts time: a rank's stillness, the runs sampled for baselines, and the age of a checkpoint.
+
+## Bursts of 640 ms
+
+[alternatives/bursts_of_640_ms.patch](alternatives/bursts_of_640_ms.patch) halves the number of bursts. To save within a second all the same, shippers and collectors work in the light step after a burst, and not beside the next.
+Held time in percent for 24 ranks on an idle machine, in three runs of 5 s that took turns. Both still walked every generation at 40 sums, without tours, and had no budget for chains.
+
+| Sums a second, and hosts | 320 ms | 640 ms |
+| --- | --- | --- |
+| 40, twelve | 3.65, 2.41, 2.56 | 2.22, 2.03, 2.07 |
+| 40, one | 2.61, 1.75, 2.18 | 2.22, 2.40, 2.29 |
+| 4,000, twelve | 3.20, 1.97, 2.65 | 2.22, 2.28, 2.11 |
+
+**A wrong guess:** that a burst is mostly fixed costs, such as cold caches and rounds. Most of it grows with the walks, and the store's 0.5% no longer hides beside the agents.
+It also failed three fault tests in the simulator: a generation 0.45 s before a cut was not yet walked, a healthy rank read as missing, and a successor placed its rows less well. So it lost.
+
+## Inside a burst
+
+On two hosts at 400 sums a burst took about 4.5 ms. The first agent's own turn was 1.4 to 2 ms of it, and walks going back and forth the rest, at 45 to 400 us a hop. The shipper and all collectors were done after 2 to 3.5 ms, on other cores.
+A light step took 50 to 130 us, which is 0.1% in all. Between those, nothing of ours woke. The agent's profile is flat, with 40% in the kernel, mostly for sleeping and waking.
+
+[alternatives/spin_in_bursts.patch](alternatives/spin_in_bursts.patch) has three trials. The median burst in ms, for four hosts at 40 sums, in two runs on a busy machine:
+
+| Unchanged | No scheduler figures read for a datagram | And spinning for 150 us before sleeping | And a heap in huge pages, without spinning |
+| --- | --- | --- | --- |
+| 4.9, 5.4 | 5.5, 6.1 | 5.5, 5.8 | 6.8, 6.4 |
+
+The noise is larger than any gain that they could have, and none is in the product. The core of the rank with most slack was not tried: these models have no slack, and a burst is longer than a stretch between halos.

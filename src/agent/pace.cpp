@@ -9,8 +9,8 @@ namespace lastin::agent {
 namespace {
 
 // Times are placed best just after a fix, which the first agent sends as a burst begins. So the
-// others wait for it, but only as long as it takes on a quick network.
-constexpr Nanos kWaitForFixNs = 250 * kMicro;
+// others wait for it, for about as long as that agent's own turn takes anyway.
+constexpr Nanos kWaitForFixNs = 1'500 * kMicro;
 // Timers are set by an earlier estimate of the run's time, and so may seem to fire early.
 constexpr Nanos kEarlyNs = kMilli;
 // Rings are judged by so long a time, or by all that there has been but at least the second.
@@ -100,7 +100,7 @@ void Pace::plan() {
   const LocalTime turn = origin + next_multiple(taken_ns, period_ns_);
   const LocalTime step = origin + next_multiple(now - origin + kEarlyNs, kLightStepNs);
   const bool awaits_fix = follows_fixes_ && !is_quick();
-  turn_opens_ = awaits_fix ? turn - kWaitForFixNs : turn;
+  turn_opens_ = awaits_fix ? turn - kEarlyNs / 4 : turn;
   next_wake_ = step < turn ? step : turn + (awaits_fix ? kWaitForFixNs : 0);
   some_burst_ = origin + next_multiple(taken_ns, kBurstPeriodNs);
 }

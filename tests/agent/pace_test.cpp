@@ -45,6 +45,7 @@ struct WatchedPace final : sim::Observer, RecordSink {
     generations += columns.size();
     if (columns.triggered_ns.front() > kSecond) {
       oldest_ns = std::max(oldest_ns, wakes.back() - columns.triggered_ns.front());
+      std::ranges::copy(columns.error_ns, std::back_inserter(errors_ns));
     }
     for (const Record& record : columns.walked) causes[raw(record.generation)] = record.cause;
   }
@@ -60,6 +61,7 @@ struct WatchedPace final : sim::Observer, RecordSink {
 
   std::vector<Nanos> wakes;
   std::vector<Nanos> totals_ends_ns;
+  std::vector<Nanos> errors_ns;
   std::uint64_t generations = 0;
   Nanos oldest_ns = 0;  // Of a record that is handed to the shipper.
   Nanos told_missing_ns = 0;
@@ -105,6 +107,18 @@ TEST(Pace, WindowsOfTotalsEndWithinAStepOfTheirSecond) {
   ASSERT_GE(run.totals_ends_ns.size(), 6);
   run.totals_ends_ns.pop_back();
   for (const Nanos end_ns : run.totals_ends_ns) EXPECT_LE(end_ns % kSecond, kLightStepNs) << end_ns;
+}
+
+TEST(Pace, TiesStayNarrowThoughAFixTakesAWhileToCome) {
+  const auto median_error_ns = [](Nanos latency_ns) {
+    Scenario scenario = paced_model(3, 400);
+    scenario.conditions.links.latency_ns = latency_ns;
+    WatchedPace run(scenario);
+    std::erase(run.errors_ns, 0);
+    std::ranges::sort(run.errors_ns);
+    return run.errors_ns.at(run.errors_ns.size() / 2);
+  };
+  EXPECT_LT(median_error_ns(800 * kMicro), 11 * median_error_ns(100 * kMicro) / 10);
 }
 
 TEST(Pace, IsQuickWhereRingsFillFast) {

@@ -22,7 +22,7 @@ constexpr std::size_t kMostCheckpoints = 13;
 constexpr std::uint64_t kItemsBetweenCheckpoints =
     timeline::SegmentReader::kMostKeptAgain / (kMostCheckpoints - 1);
 // An arrival holds only the low bits of its time, and is placed less well as it ages.
-constexpr std::uint64_t kReadsBetweenCheckpoints = 1'024;
+constexpr Nanos kLongestBetweenCheckpointsNs = 40 * kSecond;
 // In which a row that has been read is sealed by its root, if all is well.
 constexpr Nanos kWayToTheStoreNs = 5 * kSecond;
 
@@ -79,7 +79,7 @@ void Communicators::inherit_checkpoints() {
   for (Rank& rank : ranks_.all()) rank.reader().seek({});
   const std::vector<Position> start(ranks_.all().size());
   const std::string bytes = redo_.contents();
-  if (bytes.empty()) keep({.positions = start});
+  if (bytes.empty()) keep({post_.now(), start});
   for (ByteReader in(bytes); !in.done();) {
     Checkpoint checkpoint{in.fixed<LocalTime>(), start};
     for (Position& position : checkpoint.positions) position = in.fixed<Position>();
@@ -104,7 +104,7 @@ void Communicators::checkpoint_if_due() {
   const auto is_near = [](const Position& now, const Position& then) {
     return now.arrivals < then.arrivals + kItemsBetweenCheckpoints;
   };
-  if ((reads_ + 1) % kReadsBetweenCheckpoints != 0 &&
+  if (began - checkpoints_.back().taken < kLongestBetweenCheckpointsNs &&
       std::ranges::equal(positions, checkpoints_.back().positions, is_near)) {
     return;
   }
