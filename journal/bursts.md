@@ -66,3 +66,16 @@ A light step took 50 to 130 us, which is 0.1% in all. Between those, nothing of 
 | 4.9, 5.4 | 5.5, 6.1 | 5.5, 5.8 | 6.8, 6.4 |
 
 The noise is larger than any gain that they could have, and none is in the product. The core of the rank with most slack was not tried: these models have no slack, and a burst is longer than a stretch between halos.
+
+## 512 hosts
+
+`sim_mpi_scale --hosts 512 --ranks-per-host 2 --halos N --link-us US` counts 40 us for each wake, and nothing for work. Held time in percent, first with every generation walked hop by hop, and then with the budget for chains and with tours:
+
+| Round trip | 100 halos before a sum | 10 halos |
+| --- | --- | --- |
+| 20 us | 0.78, 0.35 | 0.21, 0.18 |
+| 200 us | 3.51, 1.93 | 0.69, 0.54 |
+| 2 ms | 3.96, 2.54 | 0.76, 0.67 |
+
+All 20 delays were named in each, and the oldest record reached the shipper after 0.43 s. So deep walks on a slow network still miss 2%, since hops that do not overlap each cost a wake.
+Pipelining would mend that and save records seconds late, so it was not built again. Fewer hops would too. Holding messages for slots of the run's clock, so that hops overlap, has not been tried.
