@@ -14,7 +14,7 @@ from mpi_programs import build, sanitizer_options  # noqa: F401
 from whole_job import suspended
 
 # With so many ops, a window of totals runs from the 16th second to the 24th.
-KILLED_AFTER_S = 22.5
+KILLED_AFTER_S = 21.5
 
 
 def elapsed_s(machine, *store):
