@@ -40,6 +40,22 @@ Barriers draw apart, so estimates cannot be charged once among them. A culprit g
 
 **Steps** take in what samples stand for only if two agree, and only as far as the step lost more than is explained. The samples are scaled to the known number of rows, since nine samples can as well be six.
 
+## What it gains
+
+Percent of the time for which some rank's core was held, by `python3 -m bench.mpi.held --ranks 3 --hosts 3 --seconds 8`, in three runs that took turns on a busy virtual machine.
+The other arm is the same build with every bar at zero. No idle machine and no full host was timed for this change alone.
+
+| Sums a second | Every chain | On the budget |
+| --- | --- | --- |
+| 400 | 2.71, 2.84, 2.39 | 1.54, 1.42, 1.64 |
+| 400, noisy | 3.11, 2.80, 3.20 | 1.70, 2.17, 2.07 |
+
+At 40 a second it gains nothing, since all are still walked. At 3,100 a second on a crowded machine, a third of the generations were unusual, and about 100 a second were walked.
+After a cut of a minute on real processes, 291 of 292 delays were named and none read as ordinary.
+
+**What is left.** At 28,000 sums a second on that machine, the recorder and the path's account took about 4 ms of a second, the shipper 6, and each collector 6.5, of which a third is the kernel's.
+The shipper passes over each column of times six times, and each collector decodes every batch for its own summaries. Only the account's look-up for each row has gone since, which was not timed.
+
 ## Wrong guesses
 
 - The usual part of a step's cause cannot go by samples alone. Physics that ends at a solver's call is a cause in every step and in no sample, and a delay of 20 ms read as 11.
