@@ -83,3 +83,24 @@ So a walk has one, and six in every eighth burst. They keep six for as long as a
 ## What is left
 
 A noisy job's path really is on twenty hosts in turn, and each leg is a cause. Its walks take about 40 messages, and up to 70. Ranks there wait for a third of the time, so much of what is held costs nothing.
+
+With the rule as it is, a later benchmark on a machine that lost much time to its neighbours finished only one run of each build on twelve hosts: 5.1% held before tours, and 2.0% after.
+On one host it showed no gain: 2.7, 3.3 and 3.2% before, and 3.4, 3.4 and 2.7% after. Those runs made 14 to 27 of their 40 sums a second.
+
+## A walk's instructions
+
+A simulated walk over 100 exchanges of 24 ranks took about 700,000 instructions, spread over many functions. These were changed together, but for the last:
+
+- An exchange's brief ops are read in one loop, and a peer's entries are searched once for both directions.
+- A wait that will not be followed is passed without reading what it awaited.
+- After about eight hops on one host, a walk that has no loss to explain follows only waiting that would be worth a crossing.
+- A usual run that is folded gets no stack, and no look at its peers.
+- A survey about a run under 100 us late ends once six peers in a row were late too. That took `WalkCost.OfOneHost` from 10,900 instructions for an exchange to 8,200.
+
+The floor is about 700, for its 18 entries. Surveys of the timer's ticks are still the largest part.
+On LAMMPS, with 4 ranks on a crowded machine, the agent took 8 ms a second before the last four. Walks were 41% of that, and unwinding 6%.
+
+## Inquiries about seldom work
+
+They still look at every rank. [A patch](alternatives/sampled_seldom_inquiries.patch) asks twelve ranks if the last full inquiry found all alike, and the generation is no longer than that one.
+It passes the other tests of the agent. Its own test finds no cause for all ranks, and whether the patch or the test's model is at fault is not known.

@@ -121,7 +121,7 @@ TEST(WalkCost, OfASurveyDoesNotGrowWithHosts) {
 
 // For its instructions. Generations are so long that all are walked.
 TEST(WalkCost, OfOneHost) {
-  const HaloGrid grid{.ranks = 24, .halos = 10, .work_ns = 3 * kMilli, .sums = 60};
+  const HaloGrid grid{.halos = 110, .sums = 100};
   const CountedJob job(with_interrupts(grid, 24));
   ASSERT_EQ(job.records().size(), grid.sums);
   for (const Record& record : job.records()) EXPECT_FALSE(record.chains.empty());

@@ -48,12 +48,12 @@ def test_the_edges_of_regions(lastin, tmp_path):
     assert 50 < own_instructions(tmp_path / "counts", "(?:region_|CallSites::)") / edges < 300
 
 
-def test_a_walk_over_ten_exchanges(tmp_path):
+def test_walks_over_exchanges(tmp_path):
     walks = "--toggle-collect=lastin::agent::Walker::run()"
     subprocess.run([*callgrind(tmp_path / "counts", walks), BUILD / "bin" / "agent_test",
                     "--gtest_filter=WalkCost.OfOneHost"], check=True)
     [total] = re.findall(r"^totals: (\d+)", (tmp_path / "counts").read_text(), re.MULTILINE)
-    assert 5_000 < int(total) / 60 < 400_000
+    assert 300 < int(total) / (100 * 110) < 9_000
 
 
 def test_the_agent_of_a_solver(tmp_path):

@@ -24,8 +24,11 @@ Nanos CrossingRule::passed_ns(RunTime at) const {
 }
 
 bool CrossingRule::is_worth_it(RunTime ended, Nanos waited_ns, Stakes stakes) const {
+  return (waited_ns > 0 && free_crossings_ > 0) || matters(ended, waited_ns, stakes);
+}
+
+bool CrossingRule::matters(RunTime ended, Nanos waited_ns, Stakes stakes) const {
   if (waited_ns <= 0) return false;
-  if (free_crossings_ > 0) return true;
   Nanos enough_ns = stakes.generation_ns / kOfGenerationOneIn;
   if (stakes.unexplained_ns >= kAlwaysFollowedNs)
     enough_ns = std::min(enough_ns, stakes.unexplained_ns / kOfLossOneIn);

@@ -24,6 +24,9 @@ class CrossingRule {
 
   // For each wait that the walk meets, the latest first.
   [[nodiscard]] bool is_worth_it(RunTime ended, Nanos waited_ns, Stakes stakes) const;
+  // The same without free crossings, for waits on one host. Each costs a few cache misses.
+  [[nodiscard]] bool matters(RunTime ended, Nanos waited_ns, Stakes stakes) const;
+  [[nodiscard]] bool searches() const { return free_crossings_ > 1; }
   void on_passed(RunTime ended, Nanos waited_ns);
   void on_crossed() { free_crossings_ -= free_crossings_ > 0 ? 1 : 0; }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include "agent/walk/path.h"
 #include "agent/walk/survey.h"
 
 namespace lastin::agent {
@@ -36,6 +37,8 @@ std::uint64_t votes_on_time(const Peers& peers) {
   return votes.size() - votes.late() - votes.without_evidence();
 }
 
+bool were_all_late(const Peers& peers) { return peers.at_once.whole.late() == peers.voters(); }
+
 }  // namespace
 
 Peers Surveys::poll(const Question& question) {
@@ -46,11 +49,16 @@ Peers Surveys::poll(const Question& question) {
 
 Peers Surveys::poll(const Question& question, std::uint64_t enough_on_time,
                     std::uint64_t most_voters) {
+  // As at each tick of the kernel's timer, which comes to all cores at once.
+  constexpr std::uint64_t kEnoughInterrupted = 6;
+  const bool is_brief =
+      question.to - question.from - question.peers.typical_ns.value_or(0) < kInterruptNs;
   Peers peers;
   each_spread(question.awaited.front().group->local, question, [&](NodeId rank) {
     if (rank == question.waiter) return true;
     peers.add(question.peers, ranks_, clock_, ranks_.find(rank), question.from, question.to);
     if (peers.stopped > 0) return true;
+    if (is_brief && peers.voters() >= kEnoughInterrupted && were_all_late(peers)) return false;
     const std::uint64_t on_time = votes_on_time(peers);
     return peers.voters() < most_voters &&
            (on_time < enough_on_time || 4 * on_time < 3 * peers.voters());
@@ -72,8 +80,7 @@ void Surveys::ask_peers(const Question& question, Done done) {
   sample.peers.most_voters = size.enough_on_time;
   ask(sample, some, [this, question, size, done = std::move(done)](const Answer& answer) {
     const Peers& peers = answer.peers;
-    const bool clear =
-        2 * votes_on_time(peers) >= peers.voters() || peers.at_once.whole.late() == peers.voters();
+    const bool clear = 2 * votes_on_time(peers) >= peers.voters() || were_all_late(peers);
     if (clear && peers.voters() >= size.hosts && peers.stopped == 0) return done(answer);
     ask(question, others(question), done);
   });
