@@ -67,7 +67,7 @@ class MemoryChannel final : public Channel {
       for (const ReadRange& range : read->ranges) {
         if (range.log != log.log.id) continue;
         reply.slices.push_back(slice_of(log, reply.state.slot, range.from, range.end));
-        if (is_interim(range)) reply.slices.back().entries = interim_of(store, range.end);
+        if (is_interim(log.log, range)) reply.slices.back().entries = interim_of(store, range.end);
       }
     }
   }

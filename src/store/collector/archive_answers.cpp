@@ -20,7 +20,7 @@ void answer_read(Archive& archive, const Read& read, const Overdue& overdue, Rep
   for (const ReadRange& want : read.ranges) {
     for (const Replica& replica : take(archive.replica(want.log), reply)) {
       reply.slices.push_back(archive.read(replica, want.from, want.end, budget_bytes, overdue));
-      if (is_interim(want)) reply.slices.back().entries = archive.interim(want);
+      if (is_interim(replica.log, want)) reply.slices.back().entries = archive.interim(want);
     }
     if (!runs.insert(want.log.run).second) continue;
     for (RunFacts& run : take(archive.runs(want.log.run), reply)) {

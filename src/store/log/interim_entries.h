@@ -16,11 +16,14 @@ inline InterimPiece interim_in(Entry entry) {
   return {entry.first - kFirstInterim, std::move(entry.bytes)};
 }
 
-// It then has no others.
+// It then has no others. A barrier's generations may have such numbers too.
 inline bool is_interim(const Parcel& parcel) {
-  return !parcel.entries.empty() && parcel.entries.front().first >= kFirstInterim;
+  return !parcel.entries.empty() && parcel.entries.front().kind == EntryKind::totals &&
+         parcel.entries.front().first >= kFirstInterim;
 }
 // The reply has the last ones of the range, the last first.
-inline bool is_interim(const ReadRange& range) { return range.from >= kFirstInterim; }
+inline bool is_interim(const Log& log, const ReadRange& range) {
+  return range.from >= kFirstInterim && log.holds_totals();
+}
 
 }  // namespace lastin

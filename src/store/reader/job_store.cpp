@@ -207,7 +207,8 @@ Reply JobStore::query(Slot slot, const Request& request) {
     std::erase_if(slice.entries, [&](const Entry& entry) { return entry.first >= end; });
   }
   if (const auto* read = std::get_if<Read>(&request);
-      read != nullptr && reply.slices.size() == 1 && is_interim(read->ranges[0])) {
+      read != nullptr && reply.slices.size() == 1 &&
+      is_interim(reply.slices[0].log, read->ranges[0])) {
     reply.slices[0].entries = InterimFile::read(folder_, slot, read->ranges[0]);
   }
   reply.state = state_of(slot);
