@@ -35,10 +35,11 @@ Scenario talkative_job(std::uint64_t seed) {
   return scenario;
 }
 
-void run_to_its_end(Job& job, const Ledger& ledger) {
+// The program itself takes about a second, and `longer_ns` more.
+void run_to_its_end(Job& job, const Ledger& ledger, Nanos longer_ns = 0) {
   const std::size_t first_bytes = heap_bytes();
   for (SimTime now; !job.run_until(now); now = now + (now.ns < kSecond ? 50 * kMilli : kSecond)) {
-    ASSERT_LT(now.ns, 20 * kSecond);
+    ASSERT_LT(now.ns, 20 * kSecond + longer_ns);
     ASSERT_LT(heap_bytes(), first_bytes + kMostJobBytes);
   }
   EXPECT_EQ(ledger.breaches(), 0);
@@ -64,6 +65,11 @@ class AgentFuzz : public testing::TestWithParam<Target> {
     const auto [type, topic] = GetParam();
     Scenario scenario = talkative_job(seed);
     if (topic == Topic::ending) scenario.sigterm = SimTime{900 * kMilli};
+    if (topic == Topic::interim) {
+      // Only a job with many ops has windows of totals that are long enough for interim ones.
+      scenario.step.resize(40, {Verb::allreduce, 40 * kMilli});
+      scenario.steps = 9;
+    }
     if (topic == Topic::links)
       scenario.slow_host = {.host = 1, .first_call = 150, .latency_ns = 3 * kMilli};
     if (topic) meddler.only_topic(raw(*topic));
@@ -71,7 +77,7 @@ class AgentFuzz : public testing::TestWithParam<Target> {
     Job job(execution, ledger,
             {.meddle = [&](std::string_view bytes) { return meddler.pass(bytes); },
              .on_written = topic == Topic::marks ? std::function(mark_step) : nullptr});
-    run_to_its_end(job, ledger);
+    run_to_its_end(job, ledger, topic == Topic::interim ? 12 * kSecond : 0);
     warned = !job.warnings().empty();
     return meddler.damaged();
   }
