@@ -532,9 +532,9 @@ TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
       chains += record.chains.at(0).links.size() > 1 ? 1 : 0;
     }
   }
-  // In those four seconds, which bursts may cover with one period to spare.
+  // In those four seconds.
   EXPECT_GT(chains, 4 * 40);
-  EXPECT_LT(chains, 600 * (4 * kSecond + kBurstPeriodNs) / kSecond);
+  EXPECT_LT(chains, 4 * 600);
 }
 
 TEST(Overload, TheOldestUnusualGenerationsAreDroppedFirst) {
