@@ -235,6 +235,39 @@ void note_if_long(LongWindows& known, const Slices& slices, std::size_t nodes,
   });
 }
 
+// By slice and then by node: how much of the slice the node's totals cover.
+using Coverage = std::vector<double>;
+
+void note_coverage(Coverage& coverage, const Slices& slices, std::size_t nodes,
+                   const TotalsWindow& window) {
+  std::vector<bool> noted(nodes);
+  for (const OpTotals& row : window.rows) {
+    const std::size_t node = raw(row.node);
+    if (node >= nodes || noted[node]) continue;
+    noted[node] = true;
+    slices.spread(window, [&](std::size_t slice, float /*share*/) {
+      double& known = coverage[slice * nodes + node];
+      known = std::min(known + slices.at(slice).share_in(Period::of(window)), 1.0);
+    });
+  }
+}
+
+// A window ends a moment after its slice. If the node's next one is lost, all its causes in the
+// next slice would be taken off that sliver, and leave a peer that seems to need no time.
+void forget_slivers(OpTables& tables, const Coverage& coverage, std::size_t nodes) {
+  constexpr double kSliver = 0.2;
+  for (std::size_t first = 0; first < coverage.size(); first += nodes) {
+    const double most = std::ranges::max(std::span(coverage).subspan(first, nodes));
+    for (std::size_t cell = first; cell < first + nodes; ++cell) {
+      if (coverage[cell] >= kSliver * most) continue;
+      for (auto& [hash, table] : tables) {
+        table.cells[cell] = {};
+        if (!table.like_cells.empty()) table.like_cells[cell] = {};
+      }
+    }
+  }
+}
+
 // Replaces the path in the tables, and returns the generations of each slice. The nodes' totals
 // hold the delays just `beside` it too, which must not pass for their usual time.
 std::vector<Span> add_path(OpTables& tables, const Slices& slices, const CriticalPath& path,
@@ -334,6 +367,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
   for (auto& [hash, table] : tables) table.cells.resize(slices.size() * nodes);
   std::vector<double> all_work_ns(slices.size() * nodes);
   LongWindows long_windows(slices.size() * nodes);
+  Coverage coverage(slices.size() * nodes);
   totals.each_of_nodes({kRunStart, period}, [&](const TotalsWindow& window) {
     slices.spread(window, [&](std::size_t slice, float share) {
       for (const OpTotals& row : window.rows) {
@@ -344,7 +378,9 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     add_totals(tables, slices, window);
     add_like_work(tables, slices, window);
     note_if_long(long_windows, slices, nodes, window);
+    note_coverage(coverage, slices, nodes, window);
   });
+  forget_slivers(tables, coverage, nodes);
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
   std::vector<OpTable*> all_tables;
   for (auto& [hash, table] : tables) {
