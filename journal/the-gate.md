@@ -71,3 +71,8 @@ its end-to-end tests took 7.5, since a schedule books every core. Its waiting te
 
 A failed test's folder was already kept, but a schedule's stores were on disks that end with its namespaces. They are now saved with the history, and take about a megabyte.
 A gate that fails copies its logs out of the clone.
+
+## The first whole run
+
+`tsan.e2e_simulated_histories` failed in the stage of the simulators, beside the archive's compilers and other work: its run left 16 records undelivered. Its nodes are simulated, but its collectors are real,
+and a run waits only two seconds for them at its end. lastin kept its promise by leaving a file. The test has a real deadline, so it now runs among the fault tests, with its workload, seed, limits and builds unchanged.

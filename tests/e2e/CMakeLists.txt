@@ -18,8 +18,8 @@ set(cores_of_known_paths 4)
 set(with_faults
     batch_ends c_api collector_delays collector_faults collector_outages collectors going_on hosts
     job_collectors killed_jobs mpi_churn mpi_hangs mpi_killed_totals mpi_stages night node_faults
-    operating pipeline_outage serve signals sites status_of_jobs store_evidence store_folder store_rules
-    transport viewer_faults)
+    operating pipeline_outage serve signals simulated_histories sites status_of_jobs store_evidence
+    store_folder store_rules transport viewer_faults)
 # In these they are marked `fault`, and keep their cores in a test of their own.
 set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
                        mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)
@@ -52,7 +52,7 @@ function(add_pytest name file)
     set(booking CORES 12 FIXED)
   elseif(topic STREQUAL "full_size") # A thousand processes would stall the tests beside them.
     set(booking CORES 4 ALONE)
-  elseif(topic MATCHES "^(accounts|simulated_histories)$")
+  elseif(topic STREQUAL "accounts")
     set(booking CORES 2 SIMULATED)
   else()
     set(booking CORES 4)
