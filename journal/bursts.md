@@ -79,3 +79,10 @@ The noise is larger than any gain that they could have, and none is in the produ
 
 All 20 delays were named in each, and the oldest record reached the shipper after 0.43 s. So deep walks on a slow network still miss 2%, since hops that do not overlap each cost a wake.
 Pipelining would mend that and save records seconds late, so it was not built again. Fewer hops would too. Holding messages for slots of the run's clock, so that hops overlap, has not been tried.
+
+## Tests that were rewritten
+
+- `walk_pace_test.cpp` and two tests of `WalksBetweenHosts` pinned down walks on every fourth beat. `pace_test.cpp` replaces them.
+- `APartOfTheWorld...` runs at eight phases of the burst.
+- Simulated agents wake as the process does, with timers served only in turns. That holds in the simulated fault tests too, whose workloads and limits are unchanged. A second model read that change, and found it stricter.
+- The bound of `Overload.OrdinaryChainsAreShedBeforeAnyGeneration` was widened by one period for the bursts. With the budget for chains it holds as it was, and is restored.
