@@ -99,6 +99,18 @@ TEST_F(SteadyLane, HasOnlyItsDelaysCopiedAndAllItsStretchesKept) {
   EXPECT_EQ(history.kept_times({}, end_of(299), 10).back().to, end_of(299));
 }
 
+TEST_F(SteadyLane, CopiesNoStretchThatItsCallerDoesNotWant) {
+  run(100);
+  run(1, 3 * kMilli);
+  run(100);
+  take_turn();
+  const auto only = [&](bool wanted) {
+    return history.kept_times({}, clock.horizon(), 512, [=](timeline::OpIndex) { return wanted; });
+  };
+  EXPECT_EQ(only(false).data(), history.notable({}, clock.horizon()).data());
+  EXPECT_EQ(only(true).size(), history.kept({}, clock.horizon()).size());
+}
+
 TEST_F(SteadyLane, SaysWhereItsStretchesWereOverwrittenEvenInTheMidstOfATurn) {
   run(timeline::RoutineRing::kSize);
   take_turn();

@@ -26,10 +26,11 @@ std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stret
 }  // namespace
 
 std::vector<OpRun> own_runs_like(const OpRun& run, RunTime until, Likeness like, std::size_t most) {
-  return runs_like(
-      run, *run.rank,
-      run.history().kept_times(run.work->from - kComparedWithinNs, until, kMostRoutine), like,
-      most);
+  const OpKind* const kind = run.rank->op(run.work->op).kind;
+  const auto is_alike = [&](timeline::OpIndex op) { return run.rank->known_kind(op) == kind; };
+  const std::span<const Stretch> kept =
+      run.history().kept_times(run.work->from - kComparedWithinNs, until, kMostRoutine, is_alike);
+  return runs_like(run, *run.rank, kept, like, most);
 }
 
 std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Likeness like) {
