@@ -105,22 +105,23 @@ float WalkLottery::bar_for(const Period::Bins& bins, double walks) {
 WalkLottery::Odds WalkLottery::odds(Period& period, RunTime latest) {
   period.latest_ = std::max(period.latest_, latest);
   const RunTime from = period.end_ - static_cast<Nanos>(kPeriodsCounted) * kSecond;
-  std::array<Period::Bins, kNeeds - 1> all{};
-  for (auto one = periods_.upper_bound(from); one != periods_.end() && one->first <= period.end_;
-       ++one) {
-    for (std::size_t need = 0; need < all.size(); ++need) {
-      for (std::size_t i = 0; i < Period::kBins; ++i) {
-        all[need][i].claims += one->second.bins_[need][i].claims;
-        all[need][i].size += one->second.bins_[need][i].size;
+  const std::uint32_t needs = std::exchange(period.needs_since_odds_, 0);
+  Odds odds;
+  for (std::size_t need = 0; need < kWalksASecond.size(); ++need) {
+    if ((needs & 1U << need) == 0) continue;
+    Period::Bins all{};
+    for (auto one = periods_.upper_bound(from); one != periods_.end() && one->first <= period.end_;
+         ++one) {
+      for (std::uint32_t used = one->second.used_bins_[need]; used != 0; used &= used - 1) {
+        const auto place = static_cast<std::size_t>(std::countr_zero(used));
+        all[place].claims += one->second.bins_[need][place].claims;
+        all[place].size += one->second.bins_[need][place].size;
       }
     }
-  }
-  Odds odds;
-  for (std::size_t need = 0; need < all.size(); ++need) {
     const RunTime since =
         need == raw(Need::none) ? std::max(from, first_.value() - kFirstOrdinaryBudgetNs) : from;
     const double seconds = static_cast<double>(period.latest_ - since) / kSecond;
-    odds.bars[need] = bar_for(all[need], kWalksASecond[need] * seconds);
+    odds.bars[need] = bar_for(all, kWalksASecond[need] * seconds);
   }
   return odds;
 }

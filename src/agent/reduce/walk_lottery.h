@@ -82,8 +82,10 @@ class WalkLottery {
     [[nodiscard]] RunTime end() const { return end_; }
     void add(Claim claim) {
       const int exponent = static_cast<int>(std::bit_cast<std::uint32_t>(claim.size) >> 23) - 127;
-      Bin& bin =
-          bins_[raw(claim.need)][static_cast<std::size_t>(std::clamp(exponent, 0, kBins - 1))];
+      const auto place = static_cast<std::size_t>(std::clamp(exponent, 0, kBins - 1));
+      Bin& bin = bins_[raw(claim.need)][place];
+      used_bins_[raw(claim.need)] |= 1U << place;
+      needs_since_odds_ |= 1U << raw(claim.need);
       ++bin.claims;
       bin.size += claim.size;
     }
@@ -100,6 +102,9 @@ class WalkLottery {
     RunTime end_;
     RunTime latest_;  // Of its claims.
     std::array<Bins, kNeeds> bins_;
+    // Bits. A job that makes a communicator for each sum asks for odds at every generation.
+    std::array<std::uint32_t, kNeeds> used_bins_{};
+    std::uint32_t needs_since_odds_ = 0;
   };
 
   struct Odds {
@@ -116,7 +121,8 @@ class WalkLottery {
 
   // It is valid until the next call.
   Period& period_at(RunTime time);
-  // For the claims that have been added to it, the last of which was at that time.
+  // For the claims that have been added to it since the last call, the last of which was at that
+  // time.
   Odds odds(Period& period, RunTime latest);
 
  private:
