@@ -76,3 +76,9 @@ A gate that fails copies its logs out of the clone.
 
 `tsan.e2e_simulated_histories` failed in the stage of the simulators, beside the archive's compilers and other work: its run left 16 records undelivered. Its nodes are simulated, but its collectors are real,
 and a run waits only two seconds for them at its end. lastin kept its promise by leaving a file. The test has a real deadline, so it now runs among the fault tests, with its workload, seed, limits and builds unchanged.
+
+The same run found two faults of the product: [a sliver of totals](bugs/sliver-of-a-window-is-a-quick-peer.md), and [an agent that fell behind](bugs/like-runs-copy-a-minute.md). It took 28 minutes, of which the untimed tests took 16, with partly cold sanitizer builds.
+
+**Not mended:** `test_c[openmpi-threads]` reports wrong answers while the hypervisor steals much time. It failed 6 of 20 runs in one such spell, and then 8 of 10, beside 8 of 10 for 0.4.0. It passed in the whole run.
+Every answer that was read charges the second thread of a rank. The witness drops that thread's loss if it ended before its own rank joined it, though by then it may have held up the other ranks' threads.
+So the witness is probably wrong, but that is by reading. It needs a replacement, a patch that the new one catches, and a check by someone else.
