@@ -49,7 +49,7 @@ behind it. No record has a path's slack, but the totals show each node's excess,
 | Sort all rows by the gain | Not built, for the same reason: they would rank below a healthy rank's hiccup. |
 | Estimate the gain, and move only the best to the top, unless it is under a sixteenth of what it passes | Chosen |
 
-| `query/shadow.cpp` | Seeds 0 to 279 | Seeds not seen before |
+| `query/costs/shadow.cpp` | Seeds 0 to 279 | Seeds not seen before |
 | --- | --- | --- |
 | A rival's hidden excess is shared among the charged nodes, by their runs on the path | 231 of 234 | |
 | A rare spike beside it hides no more than the rival's excess in that run | 233 | 557 of 565 |

@@ -3,7 +3,7 @@
 **The problem.** A node's gain is its cost less what its closest rival would lose in its place. That was worked out from one sum for each node ([accounting.md](accounting.md#ranking-by-gain)).
 With unequal tiles and a few stray delays, gains read up to ten times too high. No test mended a rank of a plain MPI model, so `tests/query/gains_test.cpp` now does.
 
-**The choice.** In each slice of time, a rival's runs take the place of the charged node's, op by op (`src/query/shadow.cpp`).
+**The choice.** In each slice of time, a rival's runs take the place of the charged node's, op by op (`src/query/costs/shadow.cpp`).
 
 1. Its usual excess is spread evenly over the runs that others had on the path, but no run hides more than its own excess.
 2. What is left, and its work in ops that the node does not run, is spread by steps.

@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 `runs` says that 200 steps were run again, though none was. `why step 300` gives the ocean's step and calls the atmosphere's the same one. Step 1000, which the atmosphere took, reads "pending: the run ended before it". `runs` refuses `--component`. `compare` pairs the same two runs rightly.
 It failed in 3 of 3 runs; the control, with an unchanged layout, passes.
 
-**Cause,** as read from the code of that commit: src/query/experiment.cpp:34-50 and 83-88 take each job's largest component, and never check that it is the same one.
+**Cause,** as read from the code of that commit: src/query/commands/experiment/experiment.cpp:34-50 and 83-88 take each job's largest component, and never check that it is the same one.
 
 **Fix.** Each job's steps are the `counterpart` of the first job's, as in `compare`. The newest job was rejected as the model, since answers would then change as the chain grows.
 

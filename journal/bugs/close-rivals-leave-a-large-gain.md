@@ -4,7 +4,7 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it, and r
 
 **How it showed.** In each of eight steps, one pair of nodes loses 300 and 299 ms. Mending any node gains 1 ms, and `top` says up to 261. With one pair it is right. Six nodes of 64 that are always equally slow read up to 152 ms, too.
 
-**Cause.** `shadows_ns` in `src/query/shadow.cpp` has only sums, and shares each hidden delay among all charged nodes.
+**Cause.** `shadows_ns` in `src/query/costs/shadow.cpp` has only sums, and shares each hidden delay among all charged nodes.
 
 **Fix.** The margins of the 256 slowest generations tell which delays led all other nodes, and which had another as late. See [rivals.md](../rivals.md).
 

@@ -14,7 +14,7 @@ The 30 whole runs gave none. The viewer's zoomed tables come from the same code.
 
 ## Cause
 
-In `src/query/standing.cpp` a node's work is that of whole slices, which are a second long and longer in a long run, but
+In `src/query/costs/standing.cpp` a node's work is that of whole slices, which are a second long and longer in a long run, but
 its `caused_ns` is only that of the range. A cause outside the range is thus work that nothing explains, and
 `shadow.cpp` takes it for a hidden rival.
 

@@ -11,7 +11,7 @@ begin is a fraction of its neighbours' height, and its tip gives a step of under
 
 ## Cause
 
-`column_json` in `src/query/breakdown.cpp` gives the column's own `first` and `last`, but the `from_ns` and `to_ns` of
+`column_json` in `src/query/commands/profile/breakdown.cpp` gives the column's own `first` and `last`, but the `from_ns` and `to_ns` of
 its saved steps. `web/src/time/Parts.tsx` divides that time by all the steps.
 
 ## Fix

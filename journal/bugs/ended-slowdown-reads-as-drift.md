@@ -12,7 +12,7 @@ run. If the slowdown lasts to the end, the figures are right.
 
 ## Cause
 
-`add_drift` in `src/query/standing.cpp` takes `late_ns` from the last slice that was slower at all, which is the one in
+`add_drift` in `src/query/costs/standing.cpp` takes `late_ns` from the last slice that was slower at all, which is the one in
 which the slowdown ended.
 
 ## Fix

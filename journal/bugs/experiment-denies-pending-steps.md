@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 first job alone says `pending`, and `recover` later saves it. With `--run 'exp-*'` it says "no job ran step 790", with status 2, and the API answers
 404.
 
-**Cause.** `experiment_step` (src/query/experiment_why.cpp) lets only the last job answer for steps past its known end, whether or not the earlier
+**Cause.** `experiment_step` (src/query/commands/experiment/experiment_why.cpp) lets only the last job answer for steps past its known end, whether or not the earlier
 jobs' logs are closed.
 
 **Fix.** That of [experiment-ignores-undelivered-steps](experiment-ignores-undelivered-steps.md), which has the same cause.

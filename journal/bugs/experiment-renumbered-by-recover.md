@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 'exp-*'` gives a saved step of the second job, with status 0. After `lastin recover` of the first job's file, the same question gives a step of the
 first job, and every later step has another number.
 
-**Cause.** `open_experiment` (src/query/experiment.cpp) begins each job's numbers at the known end of the one before. It refuses only if collectors
+**Cause.** `open_experiment` (src/query/commands/experiment/experiment.cpp) begins each job's numbers at the known end of the one before. It refuses only if collectors
 leave a doubt, and not if that job's log is still open.
 
 **Fix.** That of [experiment-ignores-undelivered-steps](experiment-ignores-undelivered-steps.md), which has the same cause. The step still reads `saved`, now with a `number_doubt`, and its number still changes.

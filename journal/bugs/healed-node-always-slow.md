@@ -13,7 +13,7 @@ too.
 
 ## Cause
 
-In `src/query/standing.cpp`, one slice is enough for `is_slow`, and the run's first two seconds are among the slices of
+In `src/query/costs/standing.cpp`, one slice is enough for `is_slow`, and the run's first two seconds are among the slices of
 every range. `slowness_of` then sums the positive half of the jitter of all slices, which also stretches the span that
 decides the pattern.
 

@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 In two thirds of all looks, step after step, `status` reads `stalled`, "with ranks 0-1 waiting for each other". If the job's time runs out, `runs` keeps that deadlock for good.
 It showed in every run (3 of 3). `control` leaves the polls out.
 
-**Cause,** as read from the code of that commit: src/agent/missing/rank_waits.cpp:239-247 applies the usual-work rule only to a rank that does not poll, and the whole job's look (`stall_of`) never asks `is_habit`. Polls count as waits for everybody, which makes a cycle (src/query/wait_graph.cpp:132).
+**Cause,** as read from the code of that commit: src/agent/missing/rank_waits.cpp:239-247 applies the usual-work rule only to a rank that does not poll, and the whole job's look (`stall_of`) never asks `is_habit`. Polls count as waits for everybody, which makes a cycle (src/query/live/wait_graph.cpp:132).
 
 **Fix.** A rank that polls is still only after twice its usual time there, be that counted as work or as a wait. A job's first steps have no usual time yet.
 The first attempt asked only `is_habit`. Its unit test passed, and the real job still read as deadlocked: before a collective, such polls count as work.

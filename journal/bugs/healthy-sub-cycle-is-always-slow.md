@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 `top --by op` calls it "always slow", at a cost of 72% of the run, and names the halo's line. The advice to give unlike work two names cannot be followed without changing the program.
 It showed in 3 of 3 runs. The control calls the first side from a line of its own.
 
-**Cause,** as read from the code of that commit: the gaps between sides and the real work lie between the same two stacks, so they are one op whose typical run is the gap (src/agent/timelines/op_kinds.cpp, `OpKinds::kind`). `generations_causes` in src/query/top_costs.cpp then charges it.
+**Cause,** as read from the code of that commit: the gaps between sides and the real work lie between the same two stacks, so they are one op whose typical run is the gap (src/agent/timelines/op_kinds.cpp, `OpKinds::kind`). `generations_causes` in src/query/commands/top/top_costs.cpp then charges it.
 
 **Fix.** If an op's long runs recur among its short ones within each generation, and have from the start, what all ranks need for them is typical (`src/agent/walk/run_pattern.cpp`).
 

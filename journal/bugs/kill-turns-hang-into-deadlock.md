@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 The saved answer, "held up by rank 1" with its stack, is replaced by "ranks 0-2 waiting for each other", dated from the start of the real hang. By hand, with a C handler that finalizes on all ranks, Open MPI's run read `ended` with no hang at all.
 Repeated 3 of 3.
 
-**Cause,** as read from the code of that commit: `MPI_Finalize` writes no entry, so src/agent/missing/rank_waits.cpp:236 reports it as the same standstill, and each piece of the stall log replaces the one before (src/query/hang.cpp, `last_stall`). For the C form, src/agent/agent.cpp:177 withdraws the hang.
+**Cause,** as read from the code of that commit: `MPI_Finalize` writes no entry, so src/agent/missing/rank_waits.cpp:236 reports it as the same standstill, and each piece of the stall log replaces the one before (src/query/live/hang.cpp, `last_stall`). For the C form, src/agent/agent.cpp:177 withdraws the hang.
 
 **Fix.** While no rank of a saved hang has made a call, neither a death nor its holders' going into `MPI_Finalize` replaces it (`src/agent/missing/saved_stall.cpp`).
 

@@ -12,7 +12,7 @@ without the set-up, and 117 ms with it.
 
 ## Cause
 
-`find_standing` in `src/query/standing.cpp` reads the totals of the run's first two seconds (`kRunStart`) and of the
+`find_standing` in `src/query/costs/standing.cpp` reads the totals of the run's first two seconds (`kRunStart`) and of the
 range. An op that first ran later has its early time taken from the range itself.
 
 ## Fix

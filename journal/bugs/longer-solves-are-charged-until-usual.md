@@ -12,7 +12,7 @@ A step is held against the latest 64, and drift looked only at the length of a r
 
 ## Fix
 
-`src/query/more_runs.cpp` holds spells of longer steps against the early ones, and charges the ops that run oftener, with their calls: 1.26 s. It is capped
+`src/query/costs/more_runs.cpp` holds spells of longer steps against the early ones, and charges the ops that run oftener, with their calls: 1.26 s. It is capped
 by the net growth of all regular ops, since the path may only have moved to other ranks. Stored runs gain too.
 
 ## Test

@@ -12,7 +12,7 @@ is drawn where it ran.
 
 ## Cause
 
-`Trace::chain` in `src/query/perfetto.cpp` lays a chain out backwards from the record's `triggered_ns`. A step's chain
+`Trace::chain` in `src/query/commands/export/perfetto.cpp` lays a chain out backwards from the record's `triggered_ns`. A step's chain
 is that of one of its generations, and the step's record does not say when that one ended.
 
 ## Fix

@@ -8,6 +8,6 @@ A far longer leap hid the solver in both builds.
 **Cause.** The first fix took the numbers to rise evenly, and made the early steps 32 mean strides long. Where they are dense, that held most of the slow steps too.
 And the run was cut into parts by number, so that after a long leap one part had all steps.
 
-**Fix.** `src/query/more_runs.cpp` counts saved steps in both places. A run that skips no number is cut as before.
+**Fix.** `src/query/costs/more_runs.cpp` counts saved steps in both places. A run that skips no number is cut as before.
 
 **Test.** `OfASolverIsChargedWhereverTheMarksLeap` in `tests/query/drift_test.cpp`. Three of its four cases fail without the fix.

@@ -13,7 +13,7 @@ Rank 0 reads input for 3.1 s, and then two ranks make 300 equal steps in 3.2 s. 
 ## Cause
 
 Read from the figures: a run of an op is booked whole in the window of totals in which it ends, and `add_window` in
-`src/query/profile.cpp` shares that window out by time. A long stall in the middle of a run does the same to the steps
+`src/query/commands/profile/profile.cpp` shares that window out by time. A long stall in the middle of a run does the same to the steps
 after it.
 
 ## Fix

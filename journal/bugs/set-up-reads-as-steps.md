@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 It ran no step, yet the profile reads 0.2 s of set-up, 3.0 s of "steps" (the reading of the grid) and 5.2 s "after the last step".
 It showed in every run (3 of 3). `control` lets the same set-up end, and its steps run.
 
-**Cause,** as read from the code of that commit: with no steps, src/query/profile.cpp:122-129 falls back on the communicator `world`, and src/query/job_profile.cpp:122-131 takes its generations for steps without asking `reads_as_steps()`.
+**Cause,** as read from the code of that commit: with no steps, src/query/commands/profile/profile.cpp:122-129 falls back on the communicator `world`, and src/query/commands/profile/job_profile.cpp:122-131 takes its generations for steps without asking `reads_as_steps()`.
 
 **Fix.** A communicator's generations are not taken for steps. With no steps, all phases after `MPI_Init` are not known.
 

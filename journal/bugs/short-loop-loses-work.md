@@ -10,7 +10,7 @@ Fixed. Found by the gate.
 The reader spread the window's totals over all of its length, and so put 8% of them outside the steps. `LoopEdge` makes up for that, but was not used
 where all steps lie in one window.
 
-**Fix.** It is used there too (`src/query/range_times.cpp`).
+**Fix.** It is used there too (`src/query/costs/range_times.cpp`).
 
 **Communicators.** Their profiles still spread those windows evenly: a rank that ended early read 180 ms of work for 400. They now use `LoopEdge` too, unless the run has no facts,
 as in released stores. The tests are `RankTimes.OfACommunicator*`.

@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 `top --by rank` says that its standing excess "comes to 22.4 s, but was mostly hidden". The whole run took 10.8 s. With a rank 40% slower in the second half, it read 4.1 s for 2.2.
 It showed in 3 of 3 runs. In the control the rank is slow throughout.
 
-**Cause,** as read from the code of that commit: the median slice's surplus for a run is multiplied by the runs of all slices, the healthy ones too (src/query/op_judge.cpp:215-217).
+**Cause,** as read from the code of that commit: the median slice's surplus for a run is multiplied by the runs of all slices, the healthy ones too (src/query/costs/op_judge.cpp:215-217).
 
 **Fix.** The figure is cut to the sum of the node's surplus, if that is over 5% less.
 

@@ -11,7 +11,7 @@ main:77-83` for step 70. With short names the cell is whole, and JSON is right.
 
 ## Cause
 
-`worst_cell` in `src/query/top_text.cpp` puts the step before the op's name, and `Table::str` shortens a cell from its
+`worst_cell` in `src/query/commands/top/top_text.cpp` puts the step before the op's name, and `Table::str` shortens a cell from its
 start.
 
 ## Fix

@@ -4,7 +4,7 @@ Open. Found by a model testing 0.4.0.
 
 **How it showed.** An op is slow on all ranks in two spells of 100 steps of 1,200. `top --by op` says `always`, in about 700 steps. Its `lost_ns` is right.
 
-**Cause.** As a guess, `spells_of_causes` in `src/query/top_costs.cpp` finds no spells for causes of all ranks, since the path's `caused_ns` leaves those out.
+**Cause.** As a guess, `spells_of_causes` in `src/query/commands/top/top_costs.cpp` finds no spells for causes of all ranks, since the path's `caused_ns` leaves those out.
 
 **Not tried,** for lack of time.
 

@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 The line that `watch` prints or mails is "Most of that is due to host -: (slow messages)", which names no host.
 It showed in every run (4 of 4). `control` has a third host.
 
-**Cause,** as read from the code of that commit: src/query/run_watch.cpp:27-29 prints the row's null `host`, and not its `hosts`.
+**Cause,** as read from the code of that commit: src/query/live/run_watch.cpp:27-29 prints the row's null `host`, and not its `hosts`.
 
 **Fix.** The line names both ends.
 

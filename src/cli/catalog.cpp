@@ -1,5 +1,5 @@
 // `lastin runs` and `lastin barriers`.
-#include "query/catalog.h"
+#include "query/live/catalog.h"
 
 #include "cli/commands.h"
 #include "cli/reading.h"

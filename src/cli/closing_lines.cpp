@@ -11,8 +11,8 @@
 #include <ctime>
 #include <thread>
 
-#include "query/run_summary.h"
-#include "query/words.h"
+#include "query/commands/why/run_summary.h"
+#include "query/read/words.h"
 
 namespace lastin::cli {
 namespace {

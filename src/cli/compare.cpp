@@ -1,10 +1,10 @@
-#include "query/compare.h"
+#include "query/commands/compare/compare.h"
 
 #include <fmt/format.h>
 
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/words.h"
+#include "query/read/words.h"
 
 namespace lastin::cli {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "query/escape.h"
-#include "query/json.h"
-#include "query/step_cache.h"
+#include "query/read/escape.h"
+#include "query/read/json.h"
+#include "query/steps/step_cache.h"
 #include "store/collector/folder.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"

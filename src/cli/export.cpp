@@ -1,8 +1,8 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/list.h"
-#include "query/perfetto.h"
-#include "query/rank_table.h"
+#include "query/commands/export/list.h"
+#include "query/commands/export/perfetto.h"
+#include "query/commands/export/rank_table.h"
 
 namespace lastin::cli {
 

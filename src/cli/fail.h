@@ -4,7 +4,7 @@
 #include <cstdio>
 #include <string_view>
 
-#include "query/escape.h"
+#include "query/read/escape.h"
 
 namespace lastin::cli {
 

@@ -1,4 +1,4 @@
-#include "query/list.h"
+#include "query/commands/export/list.h"
 
 #include <fmt/format.h>
 

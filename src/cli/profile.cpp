@@ -1,13 +1,13 @@
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
 
 #include <fmt/format.h>
 
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/components.h"
-#include "query/experiment_sums.h"
-#include "query/job_profile.h"
-#include "query/words.h"
+#include "query/commands/experiment/experiment_sums.h"
+#include "query/commands/profile/job_profile.h"
+#include "query/read/words.h"
+#include "query/steps/components.h"
 
 namespace lastin::cli {
 namespace {

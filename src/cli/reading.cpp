@@ -4,8 +4,8 @@
 #include <system_error>
 
 #include "cli/decimal.h"
-#include "query/components.h"
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
+#include "query/steps/components.h"
 
 namespace lastin::cli {
 

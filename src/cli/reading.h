@@ -5,9 +5,9 @@
 #include <string>
 
 #include "cli/options.h"
-#include "query/experiment.h"
-#include "query/json.h"
-#include "query/step_source.h"
+#include "query/commands/experiment/experiment.h"
+#include "query/read/json.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::cli {
 

@@ -5,9 +5,9 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "query/escape.h"
-#include "query/json.h"
-#include "query/words.h"
+#include "query/read/escape.h"
+#include "query/read/json.h"
+#include "query/read/words.h"
 #include "store/log/socket_channel.h"
 #include "store/reader/admin.h"
 #include "store/reader/store_channel.h"

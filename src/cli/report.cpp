@@ -8,7 +8,7 @@
 
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/escape.h"
+#include "query/read/escape.h"
 #include "serve/message.h"
 
 namespace lastin::cli {

@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "net/key.h"
-#include "query/json.h"
+#include "query/read/json.h"
 #include "serve/viewer.h"
 #include "store/reader/run_pattern.h"
 

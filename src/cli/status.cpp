@@ -5,9 +5,9 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "query/barrier_status.h"
-#include "query/json.h"
-#include "query/words.h"
+#include "query/live/barrier_status.h"
+#include "query/read/json.h"
+#include "query/read/words.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/folder_channel.h"
 

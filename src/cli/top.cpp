@@ -1,10 +1,10 @@
-#include "query/top.h"
+#include "query/commands/top/top.h"
 
 #include "cli/commands.h"
 #include "cli/decimal.h"
 #include "cli/reading.h"
-#include "query/experiment_sums.h"
-#include "query/words.h"
+#include "query/commands/experiment/experiment_sums.h"
+#include "query/read/words.h"
 
 namespace lastin::cli {
 

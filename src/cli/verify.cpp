@@ -10,9 +10,9 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "query/escape.h"
-#include "query/json.h"
-#include "query/words.h"
+#include "query/read/escape.h"
+#include "query/read/json.h"
+#include "query/read/words.h"
 #include "store/collector/repair.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"

@@ -8,8 +8,8 @@
 
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/escape.h"
-#include "query/run_watch.h"
+#include "query/live/run_watch.h"
+#include "query/read/escape.h"
 #include "store/reader/status.h"
 
 namespace lastin::cli {

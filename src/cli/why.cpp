@@ -1,9 +1,9 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
-#include "query/at_time.h"
-#include "query/experiment_why.h"
-#include "query/explain.h"
-#include "query/why_text.h"
+#include "query/commands/experiment/experiment_why.h"
+#include "query/commands/why/explain.h"
+#include "query/commands/why/why_text.h"
+#include "query/totals/at_time.h"
 
 namespace lastin::cli {
 

@@ -1,5 +1,5 @@
 // Where the ranks of an MPI job are, and whom they wait for, while they enter and leave no call.
-// Agents only gather this. Readers work out who holds the job up (query/wait_graph.h).
+// Agents only gather this. Readers work out who holds the job up (query/live/wait_graph.h).
 #pragma once
 
 #include <map>

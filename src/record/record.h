@@ -103,12 +103,12 @@ struct Cause {
   Nanos typical_ns = 0;
   // Its index in the first chain. Empty if it lies between the arrival and the trigger.
   std::optional<std::uint32_t> link;
-  // Rankings charge a delay once, however many barriers it held up (query/charged_once.h). Runs in
-  // different barriers are one if they agree in kind, node, peer and a nonzero id. So a producer
-  // gives a delay the same id from whichever walk it is reached: for an op, that of its run with
-  // most excess; for a stall, that of the op next to it, always on the same side. A node's ids must
-  // not repeat within a run. Within one barrier nothing is merged: a walk must end at what an
-  // earlier generation's record holds.
+  // Rankings charge a delay once, however many barriers it held up (query/costs/charged_once.h).
+  // Runs in different barriers are one if they agree in kind, node, peer and a nonzero id. So a
+  // producer gives a delay the same id from whichever walk it is reached: for an op, that of its
+  // run with most excess; for a stall, that of the op next to it, always on the same side. A node's
+  // ids must not repeat within a run. Within one barrier nothing is merged: a walk must end at what
+  // an earlier generation's record holds.
   OpId op_id{};
   CauseScope scope = CauseScope::node;
   std::uint32_t runs = 1;            // Of the op on the path. The two times are sums over them.

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "query/experiment.h"
+#include "query/commands/experiment/experiment.h"
 #include "serve/message.h"
 #include "serve/sources.h"
 

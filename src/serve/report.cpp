@@ -7,12 +7,12 @@
 #include <algorithm>
 #include <boost/beast/zlib/deflate_stream.hpp>
 
-#include "query/catalog.h"
-#include "query/explain.h"
-#include "query/job_profile.h"
-#include "query/overview.h"
-#include "query/phases.h"
-#include "query/profile.h"
+#include "query/commands/profile/job_profile.h"
+#include "query/commands/profile/overview.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/why/explain.h"
+#include "query/commands/why/phases.h"
+#include "query/live/catalog.h"
 #include "serve/message.h"
 #include "serve/page.h"
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "query/source.h"
+#include "query/read/source.h"
 
 namespace lastin::serve {
 

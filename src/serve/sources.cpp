@@ -1,6 +1,6 @@
 #include "serve/sources.h"
 
-#include "query/components.h"
+#include "query/steps/components.h"
 
 namespace lastin::serve {
 namespace {

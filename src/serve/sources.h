@@ -9,7 +9,7 @@
 #include <mutex>
 #include <string>
 
-#include "query/source.h"
+#include "query/read/source.h"
 #include "store/log/channel.h"
 
 namespace lastin::serve {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "query/components.h"
-#include "query/profile.h"
-#include "query/step_source.h"
-#include "query/sweep.h"
+#include "query/commands/profile/profile.h"
+#include "query/read/sweep.h"
+#include "query/steps/components.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::less_evidence {
 namespace {

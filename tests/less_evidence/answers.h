@@ -1,7 +1,7 @@
 // What the production readers say about a run.
 #pragma once
 
-#include "query/source.h"
+#include "query/read/source.h"
 #include "record/record.h"
 
 namespace lastin::less_evidence {

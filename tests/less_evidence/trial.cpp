@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "less_evidence/comparison.h"
-#include "query/step_cache.h"
+#include "query/steps/step_cache.h"
 #include "sim/random.h"
 
 namespace lastin::less_evidence {

@@ -3,8 +3,8 @@
 
 #include "less_evidence/answers.h"
 #include "less_evidence/memory_store.h"
-#include "query/experiment_sums.h"
-#include "query/profile.h"
+#include "query/commands/experiment/experiment_sums.h"
+#include "query/commands/profile/profile.h"
 
 namespace lastin::query {
 namespace {

@@ -1,5 +1,5 @@
 // What `runs` and `barriers` say of logs whose entries are given here.
-#include "query/catalog.h"
+#include "query/live/catalog.h"
 
 #include <gtest/gtest.h>
 

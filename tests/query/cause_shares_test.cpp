@@ -1,4 +1,4 @@
-#include "query/cause_shares.h"
+#include "query/costs/cause_shares.h"
 
 #include <gtest/gtest.h>
 

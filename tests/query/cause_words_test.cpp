@@ -1,7 +1,7 @@
 // A cause's sentence, held against the rest of its record.
 #include <gmock/gmock.h>
 
-#include "query/explain.h"
+#include "query/commands/why/explain.h"
 
 namespace lastin::query {
 namespace {

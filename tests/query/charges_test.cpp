@@ -1,10 +1,10 @@
 // Generated runs of both recorders: lost time is charged once, and figures keep to their ranges.
 #include <gtest/gtest.h>
 
-#include "query/charged_once.h"
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
+#include "query/costs/charged_once.h"
 #include "query/simulated_store.h"
-#include "query/top.h"
 #include "sim/replay.h"
 #include "support/seeds.h"
 

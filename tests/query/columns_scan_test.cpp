@@ -7,9 +7,9 @@
 #include <set>
 #include <thread>
 
-#include "query/generation.h"
-#include "query/overview.h"
-#include "query/profile.h"
+#include "query/commands/profile/overview.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/why/generation.h"
 #include "store/collector/archive.h"
 #include "store/collector/folder.h"
 #include "store/collector/sqlite_disk.h"

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "query/components.h"
+#include "query/costs/slack.h"
+#include "query/read/words.h"
 #include "query/simulated_store.h"
-#include "query/slack.h"
-#include "query/words.h"
+#include "query/steps/components.h"
 
 namespace lastin::query {
 namespace {

@@ -1,12 +1,12 @@
 // Like is compared with like.
-#include "query/counterpart.h"
+#include "query/commands/compare/counterpart.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "query/experiment.h"
-#include "query/paired_ops.h"
-#include "query/profile.h"
+#include "query/commands/compare/paired_ops.h"
+#include "query/commands/experiment/experiment.h"
+#include "query/commands/profile/profile.h"
 #include "query/simulated_store.h"
 #include "support/seeds.h"
 

@@ -3,13 +3,13 @@
 
 #include <numeric>
 
-#include "query/compare.h"
-#include "query/components.h"
-#include "query/explain.h"
+#include "query/commands/compare/compare.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/why/explain.h"
 #include "query/gain_score.h"
-#include "query/profile.h"
 #include "query/simulated_store.h"
-#include "query/step_source.h"
+#include "query/steps/components.h"
+#include "query/steps/step_source.h"
 #include "support/seeds.h"
 
 namespace lastin::query {

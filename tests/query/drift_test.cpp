@@ -1,9 +1,9 @@
 // An op that becomes slower on all ranks is drift, though its generations have that as a cause.
-#include "query/op_judge.h"
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
+#include "query/costs/op_judge.h"
 #include "query/simulated_store.h"
-#include "query/step_source.h"
-#include "query/top.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::query {
 namespace {

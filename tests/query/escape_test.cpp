@@ -1,11 +1,11 @@
-#include "query/escape.h"
+#include "query/read/escape.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "query/json.h"
-#include "query/words.h"
+#include "query/read/json.h"
+#include "query/read/words.h"
 
 namespace lastin::query {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/further_runs.h"
+#include "query/costs/further_runs.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/execution.h"
-#include "query/top.h"
+#include "query/commands/top/top.h"
 
 namespace lastin::query {
 

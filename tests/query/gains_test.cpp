@@ -2,8 +2,8 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include "query/commands/profile/profile.h"
 #include "query/gain_score.h"
-#include "query/profile.h"
 #include "query/simulated_store.h"
 #include "support/seeds.h"
 

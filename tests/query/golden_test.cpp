@@ -5,7 +5,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "query/why_text.h"
+#include "query/commands/why/why_text.h"
 #include "support/built_files.h"
 #include "synthetic_night.h"
 #include "synthetic_solver.h"

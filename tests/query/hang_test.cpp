@@ -3,10 +3,10 @@
 
 #include "agent/missing/saved_stall.h"
 #include "mpi_sim/job.h"
-#include "query/generation.h"
-#include "query/run_watch.h"
+#include "query/commands/why/generation.h"
+#include "query/live/run_watch.h"
+#include "query/live/wait_graph.h"
 #include "query/simulated_store.h"
-#include "query/wait_graph.h"
 #include "support/seeds.h"
 
 namespace lastin::mpi_sim {

@@ -1,7 +1,7 @@
 // A barrier of the C API may begin at any generation.
 #include <gtest/gtest.h>
 
-#include "query/sweep.h"
+#include "query/read/sweep.h"
 
 namespace lastin::query {
 namespace {

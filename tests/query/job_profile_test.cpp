@@ -1,14 +1,14 @@
 // The phases of simulated jobs.
-#include "query/job_profile.h"
+#include "query/commands/profile/job_profile.h"
 
 #include <gmock/gmock.h>
 
-#include "query/at_time.h"
-#include "query/experiment.h"
-#include "query/profile.h"
+#include "query/commands/experiment/experiment.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
 #include "query/simulated_store.h"
-#include "query/step_source.h"
-#include "query/top.h"
+#include "query/steps/step_source.h"
+#include "query/totals/at_time.h"
 
 namespace lastin::query {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "less_evidence/answers.h"
 #include "less_evidence/memory_store.h"
-#include "query/node_times.h"
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
+#include "query/totals/node_times.h"
 #include "support/seeds.h"
 
 namespace lastin::query {

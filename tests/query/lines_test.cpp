@@ -1,13 +1,13 @@
-#include "query/lines.h"
+#include "query/commands/export/lines.h"
 
 #include <gmock/gmock.h>
 
-#include "query/list.h"
-#include "query/profile.h"
+#include "query/commands/export/list.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
+#include "query/commands/why/step_words.h"
+#include "query/read/sweep.h"
 #include "query/simulated_store.h"
-#include "query/step_words.h"
-#include "query/sweep.h"
-#include "query/top.h"
 
 namespace lastin::query {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/more_runs.h"
+#include "query/costs/more_runs.h"
 
 #include <gtest/gtest.h>
 

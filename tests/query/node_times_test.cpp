@@ -1,4 +1,4 @@
-#include "query/node_times.h"
+#include "query/totals/node_times.h"
 
 #include <gtest/gtest.h>
 

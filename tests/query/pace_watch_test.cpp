@@ -1,4 +1,4 @@
-#include "query/pace_watch.h"
+#include "query/live/pace_watch.h"
 
 #include <gmock/gmock.h>
 

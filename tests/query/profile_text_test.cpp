@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
 
 namespace lastin::query {
 namespace {

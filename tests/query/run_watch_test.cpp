@@ -1,9 +1,9 @@
 // What `watch` tells of simulated jobs that slow down.
-#include "query/run_watch.h"
+#include "query/live/run_watch.h"
 
 #include <gmock/gmock.h>
 
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
 #include "query/simulated_store.h"
 
 namespace lastin::query {

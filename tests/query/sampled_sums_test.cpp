@@ -1,12 +1,12 @@
 // Where only some generations are walked, sums over them must still come to what truly happened.
 #include <gmock/gmock.h>
 
-#include "query/compare.h"
-#include "query/explain.h"
-#include "query/generation.h"
-#include "query/profile.h"
+#include "query/commands/compare/compare.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/why/explain.h"
+#include "query/commands/why/generation.h"
 #include "query/simulated_store.h"
-#include "query/step_source.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::query {
 namespace {

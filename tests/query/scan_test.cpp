@@ -8,14 +8,14 @@
 #include <set>
 #include <thread>
 
-#include "query/compare.h"
-#include "query/generation.h"
-#include "query/host_steps.h"
-#include "query/overview.h"
-#include "query/profile.h"
-#include "query/step_cache.h"
-#include "query/top.h"
-#include "query/windows.h"
+#include "query/commands/compare/compare.h"
+#include "query/commands/profile/overview.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
+#include "query/commands/why/generation.h"
+#include "query/read/host_steps.h"
+#include "query/steps/step_cache.h"
+#include "query/totals/windows.h"
 #include "store/reader/store.h"
 #include "support/built_files.h"
 #include "synthetic_night.h"

@@ -1,8 +1,8 @@
 // The runs and times of causes, where a generation's are not simply a step's.
+#include "query/commands/top/top.h"
+#include "query/read/sweep.h"
 #include "query/simulated_store.h"
-#include "query/step_source.h"
-#include "query/sweep.h"
-#include "query/top.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::query {
 namespace {

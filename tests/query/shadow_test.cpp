@@ -1,4 +1,4 @@
-#include "query/shadow.h"
+#include "query/costs/shadow.h"
 
 #include <gmock/gmock.h>
 

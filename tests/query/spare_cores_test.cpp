@@ -1,8 +1,8 @@
-#include "query/spare_cores.h"
+#include "query/read/spare_cores.h"
 
 #include <gmock/gmock.h>
 
-#include "query/sweep.h"
+#include "query/read/sweep.h"
 
 namespace lastin::query {
 namespace {

@@ -1,5 +1,5 @@
 // The size of the readers' cache of steps.
-#include "query/step_cache.h"
+#include "query/steps/step_cache.h"
 
 #include <gtest/gtest.h>
 

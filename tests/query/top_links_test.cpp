@@ -1,10 +1,10 @@
 // Rankings of simulated jobs that have a slow link.
 #include <gmock/gmock.h>
 
-#include "query/experiment_sums.h"
-#include "query/profile.h"
+#include "query/commands/experiment/experiment_sums.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
 #include "query/simulated_store.h"
-#include "query/top.h"
 
 namespace lastin::query {
 namespace {

@@ -3,11 +3,11 @@
 
 #include "less_evidence/answers.h"
 #include "less_evidence/memory_store.h"
-#include "query/compare.h"
-#include "query/experiment_why.h"
-#include "query/job_profile.h"
-#include "query/profile.h"
-#include "query/step_source.h"
+#include "query/commands/compare/compare.h"
+#include "query/commands/experiment/experiment_why.h"
+#include "query/commands/profile/job_profile.h"
+#include "query/commands/profile/profile.h"
+#include "query/steps/step_source.h"
 
 namespace lastin::query {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "query/profile.h"
+#include "query/commands/profile/profile.h"
 #include "store/reader/store.h"
 #include "support/built_files.h"
 

@@ -9,7 +9,7 @@
 #include <fstream>
 #include <thread>
 
-#include "query/catalog.h"
+#include "query/live/catalog.h"
 #include "store/reader/store.h"
 #include "support/built_files.h"
 #include "support/replaced_new.h"

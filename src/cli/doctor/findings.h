@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "query/json.h"
+#include "query/read/json.h"
 
 namespace lastin::cli {
 

@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "cli/doctor/link_test.h"
-#include "query/escape.h"
-#include "query/words.h"
+#include "query/read/escape.h"
+#include "query/read/words.h"
 
 namespace lastin::cli {
 namespace {

@@ -1,0 +1,250 @@
+#include "query/commands/compare/compare.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "query/commands/compare/counterpart.h"
+#include "query/commands/compare/paired_ops.h"
+#include "query/commands/profile/profile.h"
+#include "query/commands/top/top.h"
+#include "query/read/escape.h"
+#include "query/read/sweep.h"
+#include "query/read/words.h"
+#include "query/steps/components.h"
+#include "query/totals/path_rows.h"
+#include "store/reader/run_pattern.h"
+
+namespace lastin::query {
+namespace {
+
+Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
+  return count == 0 ? 0 : total_ns / static_cast<Nanos>(count);
+}
+
+class Comparison {
+ public:
+  explicit Comparison(bool across_builds) : across_builds_(across_builds) {}
+
+  Json add_run(const Source& source, Range range, std::size_t side) {
+    const Window window = resolve(source, range);
+    if (doubt_.empty()) doubt_ = window.doubt;
+    const SpanSums sum =
+        sum_span(source, window.settled, Detail::without_chains, SummaryPart::cells_and_ops);
+    saved_.at(side) = sum.steps.saved;
+    if (sum.steps.saved == 0) {
+      if (!doubt_.empty()) throw Unsure(doubt_);
+      throw BadInput(fmt::format("run {} has no saved generation of {}{}; choose another",
+                                 source.run->name, source.barrier(),
+                                 range.from || range.to ? " in that range" : ""));
+    }
+    add_nodes(source, window.settled, side);
+    add_ops(source, window.settled, sum.steps.total_ns, side);
+    return {{"run", source.run->name},
+            {"from", window.settled.from},
+            {"to", window.settled.last()},
+            {"saved", sum.steps.saved},
+            {"mean_step_ns", mean_ns(sum.steps.total_ns, sum.steps.saved)},
+            {"slow_steps", sum.steps.slow}};
+  }
+
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+
+  [[nodiscard]] Json ops(std::uint64_t limit) const {
+    Json rows = Json::array();
+    const PairedOps paired = across_builds_ ? paired_across_builds(ops_) : ops_;
+    for (const auto* op : most_changed(paired, limit)) {
+      const auto& [key, times] = *op;
+      Json row = {{"kind", word(key.first)},
+                  {"op", key.first == PathKind::op ? Json(times.name(1)) : Json()},
+                  {"before_op", key.first == PathKind::op ? Json(times.name(0)) : Json()},
+                  {"source", text_or_null(times.source)}};
+      row.update(times_json(times));
+      row["before_run_ns"] = one_run_json(times, 0);
+      row["after_run_ns"] = one_run_json(times, 1);
+      rows.push_back(std::move(row));
+    }
+    return rows;
+  }
+
+  [[nodiscard]] Json nodes(const Source& before, const Source& after, std::uint64_t limit) const {
+    Json rows = Json::array();
+    for (const auto* node : most_changed(nodes_, limit)) {
+      Json row = {{"node", node->first},
+                  {"host", text_or_null(after.host_of(node->first))},
+                  {"before_host", text_or_null(before.host_of(node->first))}};
+      row.update(times_json(node->second));
+      rows.push_back(std::move(row));
+    }
+    return rows;
+  }
+
+ private:
+  void add_nodes(const Source& source, Span settled, std::size_t side) {
+    const TopOptions all{
+        .by = By::node, .range = {settled.from, settled.last()}, .limit = kMaxNodes};
+    const Ranking ranking = top_costs({&source, 1}, all);
+    if (doubt_.empty()) doubt_ = ranking.doubt;
+    for (const Json& row : ranking.items)
+      nodes_[row["node"].get<NodeId>()].total_ns.at(side) = row["lost_ns"].get<Nanos>();
+  }
+
+  // A step can be dropped although some of its generations are saved, so those are scaled to it.
+  void add_ops(const Source& source, Span settled, Nanos saved_ns, std::size_t side) {
+    const RunTotals totals(source);
+    const PathShares rows = rows_of(CriticalPath(source, totals, settled)).all;
+    const double scale = static_cast<double>(saved_ns) / std::max(rows.path_ns(), 1.0);
+    for (const PathShare& row : rows.all()) {
+      if (row.path_ns < 1) continue;
+      PairedTimes& times = ops_[{row.kind, std::string(row.op.name())}];
+      times.names.at(side) = row.op.name();
+      times.source = row.op.source();
+      times.total_ns.at(side) =
+          add_times(times.total_ns.at(side), std::llround(scale * row.path_ns));
+      if (row.kind == PathKind::op) times.runs.at(side) += scale * row.runs;
+    }
+  }
+
+  [[nodiscard]] Nanos each_step_ns(const PairedTimes& times, std::size_t side) const {
+    return mean_ns(times.total_ns.at(side), saved_.at(side));
+  }
+  [[nodiscard]] Nanos change_ns(const PairedTimes& times) const {
+    return each_step_ns(times, 1) - each_step_ns(times, 0);
+  }
+  [[nodiscard]] Json times_json(const PairedTimes& times) const {
+    return {{"before_ns", each_step_ns(times, 0)},
+            {"after_ns", each_step_ns(times, 1)},
+            {"change_ns", change_ns(times)}};
+  }
+  static Json one_run_json(const PairedTimes& times, std::size_t side) {
+    const double runs = times.runs.at(side);
+    return runs <= 0 ? Json()
+                     : Json(std::llround(static_cast<double>(times.total_ns.at(side)) / runs));
+  }
+
+  template <class Map>
+  [[nodiscard]] std::vector<const typename Map::value_type*> most_changed(
+      const Map& all, std::uint64_t limit) const {
+    std::vector<const typename Map::value_type*> rows;
+    rows.reserve(all.size());
+    for (const auto& row : all) rows.push_back(&row);
+    const auto change = [&](const auto* row) { return change_ns(row->second); };
+    std::ranges::stable_sort(rows, std::greater(),
+                             [&](auto* row) { return std::abs(change(row)); });
+    rows.resize(std::min(rows.size(), limit));
+    std::ranges::stable_sort(rows, std::greater(), change);
+    return rows;
+  }
+
+  bool across_builds_;
+  std::array<std::uint64_t, 2> saved_{};
+  PairedOps ops_;
+  std::map<NodeId, PairedTimes> nodes_;
+  std::string doubt_;
+};
+
+std::string run_cell(const Json& run_ns) { return run_ns.is_null() ? "-" : time_text(run_ns); }
+
+std::string hosts_cell(const Json& row) {
+  if (row["before_host"] == row["host"]) return text_of(row["host"]);
+  return fmt::format("{}, then {}", text_of(row["before_host"]), text_of(row["host"]));
+}
+
+}  // namespace
+
+Json compare(const Source& before, const Source& after, std::uint64_t limit,
+             const Windows& windows) {
+  check_limit(limit, kMaxTopRows, "the limit");
+  Comparison comparison(after.run->mpi && before.run->id != after.run->id);
+  Json earlier = comparison.add_run(before, windows.before, 0);
+  Json later = comparison.add_run(after, windows.after, 1);
+  if (before.run->name == after.run->name && before.run->id != after.run->id) {
+    earlier["selector"] = full_name(*before.run);
+    later["selector"] = full_name(*after.run);
+  }
+  const std::vector<Component> components = components_of(*after.reader, *after.run);
+  return {{"barrier", after.barrier()},
+          {"component", text_or_null(owner_name(components, after))},
+          {"doubt", text_or_null(comparison.doubt())},
+          {"before", earlier},
+          {"after", later},
+          {"change_ns", later["mean_step_ns"].get<Nanos>() - earlier["mean_step_ns"].get<Nanos>()},
+          {"ops", comparison.ops(limit)},
+          {"nodes", comparison.nodes(before, after, limit)}};
+}
+
+Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
+                          std::uint64_t limit, const Windows& windows,
+                          const std::optional<StepChoice>& choice) {
+  Listing<Json> result;
+  const auto has_saved = [&](const Source& source, Range range) {
+    if (range.to && *range.to < source.log.info.first && range.from <= range.to) return false;
+    const Window window = resolve(source, range);
+    if (result.doubt.empty()) result.doubt = window.doubt;
+    return nearest_saved(source, window.settled, Direction::forward).has_value();
+  };
+  for (const Source& earlier : before) {
+    // The main loop may be `step` in one run, and `step@main:9` in one whose set-up took longer.
+    const auto later = std::ranges::find_if(after, [&](const Source& one) {
+      return one.barrier() == earlier.barrier() ||
+             (one.log.holds_steps() && earlier.log.holds_steps());
+    });
+    if (later == after.end()) continue;
+    const Source like = counterpart(earlier, *later, choice);
+    if (has_saved(earlier, windows.before) && has_saved(like, windows.after)) {
+      const Json& row = result.items.emplace_back(compare(earlier, like, limit, windows));
+      if (result.doubt.empty() && !row["doubt"].is_null()) result.doubt = text_of(row["doubt"]);
+    }
+  }
+  if (result.items.empty() && result.doubt.empty()) {
+    const bool ranged =
+        windows.before.from || windows.before.to || windows.after.from || windows.after.to;
+    throw BadInput(fmt::format(
+        "the runs share no barrier with saved generations{}; see `lastin barriers --run NAME`",
+        ranged ? " in that range" : ""));
+  }
+  return result;
+}
+
+std::string compare_text(const Json& comparison, std::string_view node_word) {
+  const Json& before = comparison["before"];
+  const Json& after = comparison["after"];
+  const double before_ns = std::max(before["mean_step_ns"].get<double>(), 1.0);
+  const auto side = [&](const Json& one) {
+    if (one.contains("selector")) return text_of(one["selector"]);
+    return before["run"] != after["run"]
+               ? text_of(one["run"])
+               : fmt::format("{} to {}", text_of(one["from"]), text_of(one["to"]));
+  };
+  std::string text = printable(
+      fmt::format("A generation of {} took {} on average in {}, and {} in {}: {} ({:+.1f}%).",
+                  text_of(comparison["barrier"]) +
+                      (comparison["component"].is_null()
+                           ? ""
+                           : fmt::format(" ({})", text_of(comparison["component"]))),
+                  time_text(before["mean_step_ns"]), side(before), time_text(after["mean_step_ns"]),
+                  side(after), change_text(comparison["change_ns"]),
+                  100 * comparison["change_ns"].get<double>() / before_ns));
+
+  Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
+  for (const Json& row : comparison["ops"]) {
+    ops.row({profile_row_text(row, node_word), time_text(row["before_ns"]),
+             time_text(row["after_ns"]), change_text(row["change_ns"]),
+             run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
+  }
+  text += "\n\nOps, by their time on the critical path in a mean generation:\n" + ops.str("  ");
+  if (comparison["nodes"].empty()) {
+    return text + fmt::format("\nNo {} was a cause in either run.\n", node_word);
+  }
+
+  Table nodes({fmt::format(">{}", node_word), "host", ">before", ">after", ">change"});
+  for (const Json& row : comparison["nodes"]) {
+    nodes.row({text_of(row["node"]), hosts_cell(row), time_text(row["before_ns"]),
+               time_text(row["after_ns"]), change_text(row["change_ns"])});
+  }
+  return fmt::format("{}\n{}s, by the excess that they caused in a mean generation:\n{}", text,
+                     capitalised(node_word), nodes.str("  "));
+}
+
+}  // namespace lastin::query
