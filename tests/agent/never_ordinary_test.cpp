@@ -93,8 +93,7 @@ std::string reading_of(const Record& record, const Delay& delay) {
   bool named = false;
   bool unknown = false;
   record.each_cause([&](const Cause& cause) {
-    named = named || ((cause.charged_to_node() || cause.kind == CauseKind::op) &&
-                      cause.node == NodeId{delay.rank});
+    named = named || (cause.charged_to_node() && cause.node == NodeId{delay.rank});
     unknown = unknown || cause.kind == CauseKind::unknown;
   });
   return named                 ? "named"
@@ -148,9 +147,11 @@ TEST_P(NeverOrdinary, ADelayHasItsCauseOrSaysThatItWasNotExaminedOrIsDropped) {
   for (std::uint64_t seed = 0; seed < seed_count(2); ++seed) expect_none_ordinary(GetParam(), seed);
 }
 
-// In these, delays were barely a millisecond, or a long outage left hosts' clocks vague.
+// In these, delays were barely a millisecond, a long outage left hosts' clocks vague, or the only
+// peer had been late in the step before.
 TEST_P(NeverOrdinary, NorInJobsInWhichOneOnceWas) {
-  const std::multimap<Hardship, std::uint64_t> seeds{{Hardship::cut, 10},
+  const std::multimap<Hardship, std::uint64_t> seeds{{Hardship::none, 100},
+                                                     {Hardship::cut, 10},
                                                      {Hardship::pause, 4},
                                                      {Hardship::restart, 3},
                                                      {Hardship::overload_and_cut, 4},
