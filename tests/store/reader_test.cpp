@@ -159,5 +159,37 @@ TEST(Reader, SaysWithinTwoSecondsThatCollectorsFrozeOneAfterAnother) {
   }
 }
 
+TEST(Reader, DoesNotCallARootRunningThatIsAboutToBeSilent) {
+  store_sim::Cluster cluster(1, kReplicas);
+  store_sim::Network& network = cluster.network;
+  for (store_sim::CollectorProcess& collector : cluster.collectors) collector.start();
+  network.run(network.now() + kSecond);
+  RunInfo info{RunId{1}, "run"};
+  info.hosts = {{"host"}};
+  store_sim::WriterProcess& root = cluster.add_writer(info, 10);
+  root.writer.open(BarrierId{1}, {"step"});
+  root.writer.append(BarrierId{1}, Record{});
+  root.writer.seal();
+  root.step();
+  const store_sim::Place place = cluster.new_place();
+  const auto state = [&] { return read_status(*cluster.connect(place)).barriers.at(0).state; };
+  for (int asked = 0; asked < 50; ++asked) {
+    network.run(network.now() + 50 * kMilli);
+    const LocalTime began = network.now();
+    EXPECT_EQ(state(), BarrierStatus::State::running);
+    EXPECT_LT(network.now() - began, 100 * kMilli);
+  }
+
+  root.die();
+  const LocalTime died = network.now();
+  LocalTime last_running = died;
+  while (state() == BarrierStatus::State::running) {
+    last_running = network.now();
+    network.run(last_running + 10 * kMilli);
+  }
+  EXPECT_LE(last_running - died, 2 * kHeartbeatPeriod);
+  EXPECT_EQ(state(), BarrierStatus::State::root_silent);
+}
+
 }  // namespace
 }  // namespace lastin

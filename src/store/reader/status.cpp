@@ -44,6 +44,8 @@ std::vector<CollectorStatus> inspect(Channel& channel, std::optional<RunId> run)
   return collectors;
 }
 
+bool has_replied(const CollectorStatus& collector) { return collector.reply.has_value(); }
+
 using Heartbeats = std::map<std::pair<RunId, NodeId>, const HeardHeartbeat*>;
 
 Heartbeats latest_heartbeats(const std::vector<CollectorStatus>& collectors) {
@@ -56,6 +58,20 @@ Heartbeats latest_heartbeats(const std::vector<CollectorStatus>& collectors) {
     }
   }
   return latest;
+}
+
+// A root that has missed two heartbeats is about to be heard or silent. "Running" would be out of
+// date before it was read, so this waits to see which. Collectors that are away cost time enough.
+std::vector<CollectorStatus> inspect_until_clear(Channel& channel, RunId run) {
+  std::vector<CollectorStatus> collectors = inspect(channel, run);
+  if (!std::ranges::all_of(collectors, has_replied)) return collectors;
+  const Heartbeats heartbeats = latest_heartbeats(collectors);
+  const auto first = heartbeats.find({run, NodeId{0}});
+  if (first == heartbeats.end()) return collectors;
+  const Nanos left_ns = kSilence - first->second->age_ns;
+  if (left_ns <= 0 || left_ns > kHeartbeatPeriod) return collectors;
+  for (const LocalTime due = channel.now() + left_ns; channel.now() < due;) channel.wait(due);
+  return inspect(channel, run);
 }
 
 void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
@@ -138,12 +154,11 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
   // A job that gives no sign of life comes after any that does.
   std::optional<std::pair<bool, Nanos>> newest;
   for (const auto& [name, set] : sets) {
-    std::vector<CollectorStatus> collectors = inspect(channel, set.run);
+    std::vector<CollectorStatus> collectors = inspect_until_clear(channel, set.run);
     const Heartbeats heartbeats = latest_heartbeats(collectors);
     for (const std::size_t index : set.barriers)
       judge(status.barriers[index], heartbeats, collectors);
-    const auto answers = [](const CollectorStatus& one) { return one.reply.has_value(); };
-    const std::pair rank(std::ranges::any_of(collectors, answers), set.latest_start_ns);
+    const std::pair rank(std::ranges::any_of(collectors, has_replied), set.latest_start_ns);
     if (rank.first || !set.barriers.empty()) {
       for (CollectorStatus& one : newest < rank ? status.collectors : collectors) one.older = true;
       newest = std::max(newest.value_or(rank), rank);
