@@ -27,7 +27,7 @@ so the largest still come first and each walk has a known weight. Losses claim w
 
 | Option | Why not |
 | --- | --- |
-| Walk all that lost a millisecond | A barrier can have 1,000 of those a second, which is the noise that breeds cost. |
+| Walk all that lost a millisecond | A barrier can have 1,000 of those a second, which is the noise that breeds cost. That was [a wrong choice](bugs/dense-delays-go-unexamined.md), and they are now all walked. |
 | One bar for all losses, capped at a millisecond | Losses of half a millisecond then have a chance of a third: 224 walks a second in the noisy model. |
 | Tokens that come with each turn | That is what a backlog used up ([the bug](bugs/backlog-reads-as-ordinary.md)). |
 | A decaying count of claims | After a cut, the second barrier's backlog is older than the count, so all of it is walked. |

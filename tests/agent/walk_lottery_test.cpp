@@ -95,16 +95,13 @@ TEST(Chains, StayFewInANoisyJobAndGoToTheLargestLosses) {
   EXPECT_GT(walked[1], 2 * walked[0]);
 }
 
-TEST(Chains, AreBoundedWhereEveryFourthGenerationLosesAMillisecond) {
-  Scenario scenario = summing_every(250 * kMicro, 1, 6 * kSecond);
-  scenario.some_go_unexamined = true;
+TEST(Chains, NameEveryDelayWhereEveryFourthGenerationLosesAMillisecond) {
+  Scenario scenario = summing_every(250 * kMicro, 1, 3 * kSecond);
   for (std::uint32_t call = 500; call < scenario.steps; call += 4)
-    scenario.delays.push_back(
-        {call, call / 4 % 8, DelayKind::extra_work, (call % 400 == 0 ? 3 : 1) * kMilli});
+    scenario.delays.push_back({call, call / 4 % 8, DelayKind::extra_work, kMilli});
   const SoundJob run(scenario);
-  EXPECT_LT(walk_rate(run), 1.2 * (walks_a_second(Need::none) + walks_a_second(Need::delayed)));
-  for (std::uint32_t call = 800; call < scenario.steps; call += 400)
-    EXPECT_TRUE(run.ledger.world().records.at(call).cause) << call;
+  EXPECT_EQ(run.findings.named, scenario.delays.size());
+  EXPECT_LT(walk_rate(run), 500 + 2 * walks_a_second(Need::none));
 }
 
 // All ranks' work before the sum varies by 10 ms, and seven barriers share the budget.

@@ -7,8 +7,8 @@
 namespace lastin::agent {
 namespace {
 
-// One barrier has at most 250 such losses in a second, and then does no work.
-constexpr Nanos kSureLossNs = 4 * kMilli;
+// A delay that the generation's length does not show may have cost nothing, unless it is so long.
+constexpr Nanos kSureHiddenDelayNs = 4 * kMilli;
 // A generation is hardly ever so many spreads quicker than usual.
 constexpr Nanos kQuickestSpreads = 8;
 constexpr Nanos kMuchOfAGeneration = 4;  // One part in so many.
@@ -43,6 +43,8 @@ Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos del
   if (!usual_) return {};
   const bool unusual = usual_->unusual(duration_ns);
   Nanos loss_ns = unusual ? duration_ns - usual_->median_ns : 0;
+  // Its walk takes a small part of the time that was lost.
+  if (loss_ns >= kNamedDelayNs) return {};
   // Slack may have hidden some of a delay. If it has hidden all, the generation shows that, unless
   // the usual one has such a delay too.
   const bool may_be_usual =
@@ -54,11 +56,10 @@ Claim PlaceClaims::judge_closely(RunTime triggered, Nanos duration_ns, Nanos del
   const bool held_up =
       delay_ns > 0 && longest_ns >= kNamedDelayNs && (unusual || 2 * room_ns >= kNamedDelayNs);
   if (held_up) loss_ns = std::max(loss_ns, std::min(delay_ns, room_ns));
-  if (loss_ns >= kSureLossNs) return {};
+  if (loss_ns >= kSureHiddenDelayNs) return {};
   if (unusual || held_up) {
     // The square leaves less to chance, and more to the largest.
-    return {in_us(loss_ns) * in_us(loss_ns),
-            held_up || loss_ns >= kNamedDelayNs ? Need::delayed : Need::slight};
+    return {in_us(loss_ns) * in_us(loss_ns), held_up ? Need::delayed : Need::slight};
   }
   const float size = std::max(in_us(duration_ns), interval_us * interval_us / kEvenIntervalUs);
   if (triggered < sample_due_) return {size, Need::none};

@@ -22,8 +22,8 @@ namespace lastin::agent {
 enum class Need : std::uint8_t {
   none,     // It took its usual time, and no rank's delay can have held it up.
   slight,   // It is unusual, by less than a delay that is promised a name.
-  delayed,  // It has lost that much, or may have.
-  sure      // It has lost far more, or its place has no usual time yet.
+  delayed,  // A rank had such a delay, which may have held it up.
+  sure      // It has lost that much, or its place has no usual time yet.
 };
 
 struct Claim {
