@@ -265,6 +265,14 @@ TEST_F(SampledOp, AJoinLeadsToTheCallThatTheOtherThreadWasIn) {
   }
 }
 
+TEST_F(SampledOp, ASleepWithNoSampleWasNotForACallThatWasLessLate) {
+  const Doing rest{400 * kMicro, "rest"};
+  run_often({rest});
+  const Stretch work = run({{5 * kMilli, "read_forcing", true}, rest}, kSecond);
+  call_beside(work.from + 200 * kMicro, work.from + 4'350 * kMicro);
+  EXPECT_FALSE(follows_other_thread(work));
+}
+
 TEST_F(SampledOp, AListenerThatGetsMailMeanwhileWasNotWaitedFor) {
   const Doing rest{20 * kMilli, "rest"};
   run_often({rest});

@@ -187,8 +187,10 @@ bool slept_until(const OpRun& run, const std::vector<Trace>& traces, const TeamC
   if (!other.explains_all || run.length_ns() > woken_ns + typical_ns) return false;
   if (traces.empty()) {
     const Nanos late_ns = call.to - call.from - run.rank->lanes()[other.lane].mean_ns(call);
-    return 4 * run.lost().blocked_ns >= 3 * excess_ns &&
-           4 * std::abs(late_ns - excess_ns) < excess_ns;
+    // Slack can hide some of the call's lateness, but waiting for it cannot cost more than that.
+    const Nanos unexplained_ns = excess_ns - late_ns - kept_off_ns(other.lost_since);
+    return 4 * run.lost().blocked_ns >= 3 * excess_ns && 4 * (late_ns - excess_ns) < excess_ns &&
+           8 * unexplained_ns < excess_ns;
   }
   Nanos lead_ns = 0;
   for (const Trace& trace : traces) {
