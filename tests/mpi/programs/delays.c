@@ -211,15 +211,39 @@ static void started_collective(void) {
   if (hop > 0) nap(300, 0);
 }
 
-static void* chatter(void* loss) {
-  const struct Clocks began = read_clocks();
+enum { kChats = 20 };
+
+/* What the second thread of a step lost. */
+struct Chatter {
+  long long began_ns;
+  struct Loss calls[kChats];
+  int slept[kChats];
+};
+
+static void* chatter(void* witness) {
+  struct Chatter* const seen = witness;
+  struct Clocks from = read_clocks();
+  seen->began_ns = from.wall_ns;
   double out = rank, in;
-  for (int i = 0; i < 20; ++i) {
+  for (int i = 0; i < kChats; ++i) {
     MPI_Sendrecv(&out, 1, MPI_DOUBLE, (rank + 1) % size, 9, &in, 1, MPI_DOUBLE,
                  (rank + size - 1) % size, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    const struct Clocks to = read_clocks();
+    seen->calls[i] = off_core(from, to, 0);
+    seen->slept[i] = to.sleeps > from.sleeps;
+    from = to;
   }
-  *(struct Loss*)loss = off_core(began, read_clocks(), 0);
   return NULL;
+}
+
+/* A late start or a lost core holds up other ranks' threads, whenever this one is joined. A sleep
+ * in a call is only a wait for those, unless it has outlasted the main thread's work. */
+static void note_losses(const struct Chatter* seen, long long made_ns, long long joining_ns) {
+  note_loss((struct Loss){made_ns, seen->began_ns, seen->began_ns - made_ns, 0, 0});
+  const int was_awaited = seen->calls[kChats - 1].to_ns > joining_ns;
+  for (int i = 0; i < kChats; ++i) {
+    if (was_awaited || !seen->slept[i]) note_loss(seen->calls[i]);
+  }
 }
 
 /* A new thread in each step sends beside the main one. No two ranks' threads share a core, since
@@ -235,16 +259,16 @@ static void threads(void) {
   pthread_attr_init(&placed);
   pthread_attr_setaffinity_np(&placed, sizeof core, &core);
   pthread_t thread;
-  struct Loss loss;
-  pthread_create(&thread, &placed, chatter, &loss);
+  struct Chatter seen;
+  pthread_create(&thread, &placed, chatter, &seen);
   pthread_attr_destroy(&placed);
   end_lap_of(0, 0);
+  const long long made_ns = lap_start.wall_ns;
   blocking();
   const long long joining_ns = end_lap();
   pthread_join(thread, NULL);
   end_lap_of(0, 0);
-  /* One that was done before it was needed has cost its rank nothing. */
-  if (loss.to_ns > joining_ns) note_loss(loss);
+  note_losses(&seen, made_ns, joining_ns);
 }
 
 static void regions(void) {
