@@ -79,6 +79,14 @@ and a run waits only two seconds for them at its end. lastin kept its promise by
 
 The same run found two faults of the product: [a sliver of totals](bugs/sliver-of-a-window-is-a-quick-peer.md), and [an agent that fell behind](bugs/like-runs-copy-a-minute.md). It took 28 minutes, of which the untimed tests took 16, with partly cold sanitizer builds.
 
-**Not mended:** `test_c[openmpi-threads]` reports wrong answers while the hypervisor steals much time. It failed 6 of 20 runs in one such spell, and then 8 of 10, beside 8 of 10 for 0.4.0. It passed in the whole run.
-Every answer that was read charges the second thread of a rank. The witness drops that thread's loss if it ended before its own rank joined it, though by then it may have held up the other ranks' threads.
-So the witness is probably wrong, but that is by reading. It needs a replacement, a patch that the new one catches, and a check by someone else.
+## The second whole run
+
+It failed four entries. Two were the product's: [dense delays](bugs/dense-delays-go-unexamined.md) and [an overdue root](bugs/overdue-root-reads-running.md). The other two showed faults of tests.
+Three cores' worth of time was stolen for minutes, and that did not follow the gate's own load: 2.8 cores with 19 busy, and none with 31.
+
+**The witness of `test_c[openmpi-threads]`** had failed 8 of 10 runs in such a spell, for 0.4.0 too. It did not see a second thread's start, and dropped its losses if it ended before it was joined, though by then it had held up other ranks' threads.
+The kept run shows that: rank 1's thread began 3.5 ms late, the other ranks waited as long, and the witness gave rank 1 0.4 ms. It now notes the start, and each call in which the thread lost its core without sleeping.
+That trial is then a miss and no wrong answer, and [the product was mended too](bugs/sleep-is-taken-for-a-join.md). The limits are unchanged, and the test catches `delay-beside-a-thread-is-a-neighbours.patch`.
+
+**A cut that took five seconds to make.** The schedules cut one sender after another, with a shell and a process for each. In `lost_root` the run timed out 4.3 s after the first was cut, and the last was cut 0.9 s later.
+The root rightly left out a host that it could still hear, and `every_lost_host_is_named` failed. All processes are now started first, and then told together. The checks and the cut's length are unchanged, and the schedule catches `hosts-beyond-a-cut-are-not-asked.patch`.

@@ -4,6 +4,7 @@ Use it only inside fresh user, network and mount namespaces. Readers run in the 
 """
 
 import contextlib
+import itertools
 import os
 import random
 import secrets
@@ -26,6 +27,27 @@ PORT = 7400
 
 def shell(command, prefix=()):
     subprocess.run([*prefix, "sh", "-ec", command], check=True)
+
+
+def ip_at_once(batches):
+    """Runs each batch of `ip` commands behind its prefix. On a crowded machine a process can take
+    a second to start, so none begins until all have."""
+    processes = [subprocess.Popen([*prefix, "ip", "-batch", "-"], text=True, stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE) for prefix, _ in batches]
+
+    def tell(process, commands):
+        process.stdin.write(commands)
+        process.stdin.flush()
+
+    for process in processes:
+        tell(process, "link show lo\n")
+    for process in processes:
+        process.stdout.readline()
+    for process, (_, commands) in zip(processes, batches):
+        tell(process, commands)
+    for process in processes:
+        process.communicate()
+        assert process.returncode == 0, f"{process.args} failed"
 
 
 class Machines:
@@ -98,14 +120,13 @@ class Machines:
             status = process.wait()
             assert status == 0, f"collector {i} ended with status {status}"
 
-    def lose(self, senders, receivers):
-        """Packets vanish without an error, because they go to a hardware address of nobody's."""
-        pairs = [(a, b) for a in senders for b in receivers if a != b]
-
+    def lose(self, pairs):
+        """Packets from the first host of each pair to the second vanish without an error, because
+        they go to a hardware address of nobody's."""
         def apply(verb, rest=""):
-            for sender in {a for a, _ in pairs}:
-                shell("; ".join(f"ip neigh {verb} {b} dev {self.device[sender]} {rest}"
-                                for a, b in pairs if a == sender), self.on[sender])
+            ip_at_once([(self.on[sender], "".join(
+                f"neigh {verb} {b} dev {self.device[sender]} {rest}\n"
+                for a, b in pairs if a == sender)) for sender in {a for a, _ in pairs}])
 
         apply("replace", "lladdr 02:00:00:00:00:ff nud permanent")
         return lambda: apply("del")
@@ -121,8 +142,9 @@ class Machines:
         others = {"cut_peers": self.hosts, "cut_writers": self.apps,
                   "cut_apps": self.apps}.get(kind, list(self.on))
         others = [host for host in others if host not in hosts]
-        undo = [self.lose(hosts, others)] if kind != "cut_in" else []
-        return undo + ([self.lose(others, hosts)] if kind != "cut_out" else [])
+        outward = list(itertools.product(hosts, others)) if kind != "cut_in" else []
+        inward = list(itertools.product(others, hosts)) if kind != "cut_out" else []
+        return [self.lose(outward + inward)]
 
     def break_collectors(self, kind, *which):
         """Makes a fault, and returns the function that ends it."""
