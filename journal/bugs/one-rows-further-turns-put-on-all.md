@@ -1,6 +1,6 @@
 # one-rows-further-turns-put-on-all
 
-Open. Found by a model testing 0.4.0.
+Fixed. Found by a model testing 0.4.0.
 
 **How it showed.** Eight ranks solve in rows of two, and then make a sum of the world. In each tenth step one row takes 16 turns for 4. The cause was the loop "on all ranks" in 18 of 18 such steps, though six ranks arrived 24 ms earlier. Four turns of four times the length are charged to the row.
 
@@ -8,4 +8,6 @@ Open. Found by a model testing 0.4.0.
 
 **Considered by another model, and not built.** A link's `peers_ns` tells how long up to four ranks of the same host waited meanwhile. It exists only for turns of over a millisecond, and is blind where the row fills its host. It also counts the waits of other components, so a small component's longer solve could be put on one of its ranks. The agent would have to count the loop's turns on all members.
 
-**Test.** `test_further_turns_of_one_row_are_charged_to_a_rank_of_it` in `tests/e2e/known/test_rows.py`, which is expected to fail. It runs real processes, since all ranks of the simulator make the same number of calls.
+**Fix.** The loop goes to the rank of its last turn if most ranks only waited, by [the ranks' waits](../waits-as-evidence.md). Members that reach the collective by different calls, as components do, give no such evidence.
+
+**Test.** `UnevenTurns.OfOneRowAreChargedToARankOfIt` in `tests/agent/uneven_work_test.cpp`.

@@ -8,7 +8,8 @@
 //
 // Version 1 has no ordinary rows nor their number, and less about a cause. Version 3 adds links'
 // activities and causes' sampled parts, and is used only for batches that have one. Version 4
-// likewise adds their files, and version 5 what samples stand for and what was not examined.
+// likewise adds their files, and version 5 what samples stand for, what was not examined and the
+// mean wait.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -176,6 +177,7 @@ class RecordCoder {
       code_.likely(record.stands_for, 1, stands_for_);
       if (record.stands_for == 0) throw Malformed("a record stands for no generation");
       if (record.stands_for > 1) code_.choice(record.among_ordinary, true);
+      if (code_.present(record.mean_wait_ns)) code_.number(*record.mean_wait_ns, mean_wait_);
     }
     if (with_calls_) call(record.call);
     if (with_calls_ && code_.present(record.step)) step(*record.step);
@@ -361,7 +363,7 @@ class RecordCoder {
 
   Width usual_{20}, step_{18}, trigger_{42}, error_{12}, margin_{16}, ready_{18}, held_{14};
   Width typical_{22}, excess_{22}, counter_{12}, chain_count_{1}, link_count_{2}, back_{1}, rare_;
-  Width skip_{7}, stands_for_{5};
+  Width skip_{7}, stands_for_{5}, mean_wait_{18};
   std::array<Width, raw(DelayedBy::folded) + 1> waits_{{{12}, {15}, {12}, {12}, {17}, {12}, {12}}};
 };
 
@@ -374,7 +376,7 @@ bool has_calls(const RecordColumns& columns) {
 
 // The oldest that can hold it.
 std::uint8_t version_for(const Record& record) {
-  if (record.stands_for != 1 || record.unexamined) return 5;
+  if (record.stands_for != 1 || record.unexamined || record.mean_wait_ns) return 5;
   bool activities = false;
   bool files = false;
   record.each_cause([&](const Cause& cause) {

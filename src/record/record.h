@@ -184,6 +184,11 @@ struct Record {
   bool unexamined = false;
   // Read from a store of format 1, which knew one cause, and nothing of it from `op_id` on.
   bool format_1 = false;
+  // Under MPI, how long the members waited, in sum, divided by all but one of them. It counts their
+  // lead on the last arrival, and what earlier calls of the generation took beyond their routine.
+  // It needs a walked generation of a millisecond or more, whose members came by the same call.
+  // Stores of released versions lack it.
+  std::optional<Nanos> mean_wait_ns;
 
   // `cause`, then the others.
   template <class Take>

@@ -36,8 +36,8 @@ struct LongerLoop {
 // The loop that turns more often than in `usual`. Nothing if none does, or if the folds hide which.
 std::optional<LongerLoop> longer_loop(const Chain& chain, const Chain& usual);
 
-// Who made a loop's further turns, which cost the step `lost_ns`. `usual` are the usual steps'
-// generations, the shortest first.
+// What the last rank's lead tells of who made a loop's further turns, which cost the step
+// `lost_ns`. `usual` are the usual steps' generations, the shortest first.
 enum class Turned : std::uint8_t { all, one_rank, cannot_tell };
 Turned who_turned(const Record& record, const LongerLoop& loop, Nanos lost_ns,
                   std::span<const Record* const> usual);

@@ -61,14 +61,9 @@ std::optional<PeerExcess> peers_on(const Chain& chain, const Cause& op, Nanos ex
   return PeerExcess::of(std::move(others_ns));
 }
 
-// By how much the other ranks were done with those runs sooner. `margin_ns` is what is left of the
-// record's, once its causes have theirs.
-Nanos others_lead_ns(const Record& record, const CauseSum& runs, Nanos margin_ns) {
-  const Cause& op = runs.cause;
-  const std::vector<Link>& links = record.chains.front().links;
-  const bool like_the_arrival = op.op == links.front().op && 2 * runs.worst_ns < op.duration_ns;
-  if ((op.link == 0U || like_the_arrival) && op.node == record.ready_last) return margin_ns;
-  const Link& worst = links[op.link.value_or(0)];
+// By how much the peers that the walk looked at were done with those runs sooner.
+Nanos lead_on_peers_ns(const Record& record, const Cause& op) {
+  const Link& worst = record.chains.front().links[op.link.value_or(0)];
   if (!worst.activity || !worst.activity->peers_ns) return 0;
   Nanos lead_ns = op.duration_ns - *worst.activity->peers_ns * op.runs;
   record.each_cause([&](const Cause& known) {
@@ -76,6 +71,16 @@ Nanos others_lead_ns(const Record& record, const CauseSum& runs, Nanos margin_ns
       lead_ns -= known.excess_ns();
   });
   return lead_ns;
+}
+
+// Or all other ranks, if the last arrived from them. `margin_ns` is what is left of the record's,
+// once its causes have theirs.
+Nanos others_lead_ns(const Record& record, const CauseSum& runs, Nanos margin_ns) {
+  const Cause& op = runs.cause;
+  const bool like_the_arrival =
+      op.op == record.chains.front().links.front().op && 2 * runs.worst_ns < op.duration_ns;
+  if ((op.link == 0U || like_the_arrival) && op.node == record.ready_last) return margin_ns;
+  return lead_on_peers_ns(record, op);
 }
 
 // A part that is too small for a cause goes with the other.
@@ -146,36 +151,42 @@ Nanos unexplained_waits_ns(const StepLeg& leg, std::span<const CauseSum> causes,
   return std::max<Nanos>(sum_ns, 0);
 }
 
-// A generation that ends with another op than usual was held only against its like, so its walk
-// has found nothing seldom in it. This is what that op added, if only its rank ran it, or else
-// zero.
-Nanos added_by_last_op_ns(const StepLeg& leg, const StepJudge::Facts& step) {
-  const Chain& chain = *leg.chain();
-  const std::vector<const Record*> paths = step.usual.paths_like(leg);
-  if (leg.runs > 1 || chain.fold || chain.links.empty() || paths.size() < kLeastUsualPaths)
-    return 0;
-  const Label& last = chain.links.front().op;
-  const Record& usual = *paths[(paths.size() - 1) / 2];
-  if (usual.chains.front().fold || is_in_call(last) || step.usual.has_on_path(last)) return 0;
-  std::map<std::uint64_t, Nanos> added;  // These two are by the op's hash.
-  std::map<std::uint64_t, Nanos> lacking;
+// The time on a chain of the ops that the usual step has too, without their delays.
+Nanos usual_work_ns(const Chain& chain, const UsualStep& usual) {
+  std::map<std::uint64_t, bool> is_usual;  // By the op's hash.
+  Nanos sum_ns = 0;
   for (const Link& link : chain.links) {
-    if (!is_in_call(link.op) && !is_outsider(link.node, step) && !step.usual.has_on_path(link.op))
-      added[link.op.hash()] += link.duration_ns;
+    const auto [known, is_new] = is_usual.try_emplace(link.op.hash());
+    if (is_new) known->second = !is_in_call(link.op) && usual.has_on_path(link.op);
+    sum_ns +=
+        known->second ? std::min(link.duration_ns, link.typical_ns.value_or(link.duration_ns)) : 0;
   }
-  // A rank that any delay has reached runs the same ops later than the others, and so has a lead.
-  Nanos lead_ns = leg.longest->margin_ns.value_or(0) - usual.margin_ns.value_or(0);
-  leg.longest->each_cause([&](const Cause& known) {
-    lead_ns -= fault_ns(known);
-    if (const auto op = added.find(known.op.hash()); op != added.end())
-      op->second -= known.excess_ns();
-  });
-  for (const Link& link : usual.chains.front().links) {
+  return sum_ns;
+}
+
+// What the ranks wait in such a generation anyway. Nothing if that was not saved.
+std::optional<Nanos> usual_wait_ns(const StepLeg& leg, const UsualStep& usual) {
+  // For a new leg, no more than the usual work in it can have made them.
+  if (usual.part_like(leg).runs == 0) return usual_work_ns(*leg.chain(), usual);
+  std::vector<Nanos> waits_ns;
+  for (const Record* path : usual.paths_like(leg)) {
+    if (path->mean_wait_ns) waits_ns.push_back(*path->mean_wait_ns);
+  }
+  if (waits_ns.size() < kLeastUsualPaths) return std::nullopt;
+  std::ranges::sort(waits_ns);
+  return waits_ns[waits_ns.size() / 2];
+}
+
+using TimesByOp = std::map<std::uint64_t, Nanos>;  // By the op's hash.
+
+// A further call gives the usual op beside it another name, and that one is known by its length.
+// Takes those out of `added`, and returns the time of the usual ops that were not found so.
+Nanos take_out_renamed_ns(TimesByOp& added, const Chain& chain, const Chain& usual) {
+  TimesByOp lacking;
+  for (const Link& link : usual.links) {
     if (!is_in_call(link.op) && std::ranges::count(chain.links, link.op, &Link::op) == 0)
       lacking[link.op.hash()] += link.duration_ns;
   }
-  // A further call gives the usual op beside it another name, and that one is known by its length.
-  // The last may hold whatever is not found so.
   Nanos moved_ns = 0;
   for (const auto& [hash, length_ns] : lacking) {
     const auto off_ns = [usual_ns = length_ns](const auto& op) {
@@ -188,9 +199,79 @@ Nanos added_by_last_op_ns(const StepLeg& leg, const StepJudge::Facts& step) {
       moved_ns += length_ns;
     }
   }
-  const Nanos added_ns = added[last.hash()] - moved_ns;
-  return added_ns >= kLeastStepExcessNs && 4 * lead_ns > 3 * added_ns ? std::min(added_ns, lead_ns)
-                                                                      : 0;
+  return moved_ns;
+}
+
+struct AddedOps {
+  TimesByOp times_ns;
+  bool last_ran_alone = false;  // All other ranks waited for nearly all of the path's last op.
+};
+
+// A generation that ends with another op than usual was held only against its like, so its walk
+// has found nothing seldom in it. This is what the ops that the usual path lacks have added.
+AddedOps added_ops(const StepLeg& leg, const StepJudge::Facts& step) {
+  const Record& record = *leg.longest;
+  const Chain& chain = *leg.chain();
+  const std::vector<const Record*> paths = step.usual.paths_like(leg);
+  if (leg.runs > 1 || chain.fold || chain.links.empty() || paths.size() < kLeastUsualPaths)
+    return {};
+  const Label& last = chain.links.front().op;
+  const Record& usual = *paths[(paths.size() - 1) / 2];
+  // Two ops can have one name, so what the generation was held against tells too.
+  const bool had_own_usual =
+      record.mean_wait_ns &&
+      StepJudge::grew(record.usual_ns.value_or(record.duration_ns), usual.duration_ns);
+  if (usual.chains.front().fold || is_in_call(last) ||
+      (step.usual.has_on_path(last) && !had_own_usual))
+    return {};
+  TimesByOp added;
+  for (const Link& link : chain.links) {
+    if (!is_in_call(link.op) && !is_outsider(link.node, step) && !step.usual.has_on_path(link.op))
+      added[link.op.hash()] += link.duration_ns;
+  }
+  // A rank that any delay has reached runs the same ops later than the others, and so has a lead.
+  Nanos lead_ns = record.margin_ns.value_or(0) - usual.margin_ns.value_or(0);
+  record.each_cause([&](const Cause& known) {
+    lead_ns -= fault_ns(known);
+    if (const auto op = added.find(known.op.hash()); op != added.end())
+      op->second -= known.excess_ns();
+  });
+  // Any of them may hold the usual work that was not found.
+  const Nanos moved_ns = take_out_renamed_ns(added, chain, usual.chains.front());
+  for (auto& [hash, time_ns] : added) time_ns -= moved_ns;
+  const auto last_ns = added.find(last.hash());
+  const bool alone = last_ns != added.end() && 4 * lead_ns > 3 * last_ns->second;
+  if (alone) last_ns->second = std::min(last_ns->second, lead_ns);
+  // Without the ranks' waits, the work of two ranks would pass for that of all.
+  std::erase_if(added, [&](const auto& op) {
+    return op.second < kLeastStepExcessNs ||
+           !(record.mean_wait_ns || (alone && op.first == last.hash()));
+  });
+  return {std::move(added), alone};
+}
+
+// By how much the other ranks were done sooner with an op that `added` has, beyond what they would
+// be anyway. Nothing if they may have waited for it in an exchange, unseen.
+std::optional<Nanos> lead_in_added_op_ns(const Record& record, const Cause& op,
+                                         const AddedOps& added) {
+  if (op.link == 0U) return added.last_ran_alone ? op.duration_ns : 0;
+  const Link& worst = record.chains.front().links[op.link.value_or(0)];
+  if (!worst.activity || !worst.activity->peers_ns) return std::nullopt;
+  const Nanos lead_ns = lead_on_peers_ns(record, op);
+  if (2 * lead_ns < op.duration_ns) return 0;
+  Nanos faults_ns = 0;
+  record.each_cause([&](const Cause& known) { faults_ns += fault_ns(known); });
+  return 2 * faults_ns < lead_ns ? std::optional(lead_ns) : std::nullopt;
+}
+
+// An unmarked step that ends with a further call has the work before that call, which otherwise
+// counts for the next step.
+Nanos next_steps_work_ns(const StepLeg& leg, const StepJudge::Facts& step) {
+  const auto follows = [&](const StepLeg& other) {
+    return other.first >= leg.first && step.usual.part(other.site).runs > 0;
+  };
+  if (leg.chain() == nullptr || std::ranges::any_of(step.legs, follows)) return 0;
+  return usual_work_ns(*leg.chain(), step.usual);
 }
 
 void lower_excess(Cause& cause, Nanos to_ns) {
@@ -372,7 +453,29 @@ struct StepJudge::Held {
   [[nodiscard]] std::int64_t extra_runs() const {
     return static_cast<std::int64_t>(leg->runs - usual.runs);
   }
+  [[nodiscard]] Nanos sat_out_ns(Nanos part_ns, const Facts& step) const;
 };
+
+// Whether the other ranks had a share in a part of the leg's excess is one question, be that part a
+// new op, a longer one or further turns. This is how much of it they only waited, by what their
+// waits have grown and nothing else can have made them. It is zero unless that is most of the part:
+// a mean also grows where all ranks work and some are slower, which is no one rank's doing.
+Nanos StepJudge::Held::sat_out_ns(Nanos part_ns, const Facts& step) const {
+  const std::optional<Nanos> wait_ns = leg->longest->mean_wait_ns;
+  const std::optional<Nanos> usual_ns = wait_ns ? usual_wait_ns(*leg, step.usual) : std::nullopt;
+  if (!usual_ns) return 0;
+  // Where the path waits, its own rank does too, which can count that time twice.
+  Nanos grown_ns = *wait_ns - *usual_ns - unexplained_waits_ns(*leg, causes, step);
+  for (const CauseSum& known : causes) {
+    const Cause& cause = known.cause;
+    const bool is_wait =
+        cause.kind != CauseKind::op || is_in_call(cause.op) || is_outsider(cause.node, step);
+    grown_ns -= is_wait ? 2 * cause.excess_ns() : fault_ns(cause);
+  }
+  const Nanos anyway_ns = usual.runs == 0 ? *usual_ns : 0;
+  grown_ns -= std::max<Nanos>(excess_ns() - anyway_ns - sum_of_excess_ns(causes) - part_ns, 0);
+  return 2 * grown_ns > part_ns ? std::min(grown_ns, part_ns) : 0;
+}
 
 // A phase that took longer than the usual step's.
 struct StepJudge::Grown {
@@ -395,16 +498,16 @@ void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos m
   if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
 }
 
-// An op that outlasts the whole usual leg cannot have run like that in the usual step. Nor has a
-// last op that the usual path lacks.
+// An op that outlasts the whole usual leg cannot have run like that in the usual step. Nor has one
+// that the usual path lacks.
 void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
   const UsualStep& usual = step.usual;
   const Record& record = *held.leg->longest;
   const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
-  const Nanos added_ns = added_by_last_op_ns(*held.leg, step);
+  const AddedOps added = added_ops(*held.leg, step);
   for (CauseSum& runs : ops_on(record.chains.front())) {
     Cause& op = runs.cause;
-    if (op.duration_ns <= usual_ns && added_ns == 0) break;
+    if (op.duration_ns <= usual_ns && added.times_ns.empty()) break;
     Nanos part_ns = op.duration_ns;
     Nanos margin_ns = record.margin_ns.value_or(0);
     record.each_cause([&](const Cause& known) {
@@ -413,9 +516,13 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       if (known.scope == CauseScope::node && known.node == record.ready_last)
         margin_ns -= known.excess_ns();
     });
-    if (part_ns <= usual_ns) {
-      if (op.link != 0U || added_ns == 0) continue;
-      part_ns = std::min(part_ns, added_ns);
+    std::optional<Nanos> lead_ns = others_lead_ns(record, runs, margin_ns);
+    const bool is_long = part_ns > usual_ns;
+    if (!is_long) {
+      const auto added_ns = added.times_ns.find(op.op.hash());
+      if (added_ns == added.times_ns.end() || (!record.mean_wait_ns && op.link != 0U)) continue;
+      part_ns = std::min(part_ns, added_ns->second);
+      if (record.mean_wait_ns) lead_ns = lead_in_added_op_ns(record, op, added);
     }
     Nanos room_ns = held.excess_ns() - sum_of_excess_ns(held.causes);
     if (!is_in_call(op.op) && !is_outsider(op.node, step))
@@ -431,14 +538,19 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
       add_cause(held.causes, {op});
       continue;
     }
+    const Nanos idle_ns = held.sat_out_ns(part_ns, step);
+    if (!lead_ns && idle_ns == 0) continue;
     grown.left_ns -= part_ns;
     // Of a usual loop's brief turns, no link tells what the other ranks needed.
     const bool brief_turns = op.runs > 1 && usual.has_on_path(op.op) &&
                              !record.chains.front().links[op.link.value_or(0)].activity;
     const bool timed = (op.runs >= kManyRuns || brief_turns) && grown.usual.runs > 0;
     Lateness late{part_ns};
-    if (!timed) {
-      late.peers = PeerExcess::of({part_ns - others_lead_ns(record, runs, margin_ns)});
+    if (idle_ns > 0) {
+      const Nanos seen_ns = timed ? 0 : std::max(lead_ns.value_or(0), lead_on_peers_ns(record, op));
+      late.peers = PeerExcess::of({part_ns - std::max(idle_ns, seen_ns)});
+    } else if (!timed || (!is_long && record.mean_wait_ns)) {
+      late.peers = PeerExcess::of({part_ns - lead_ns.value_or(0)});
     } else if (op.node == record.ready_last && 2 * margin_ns > part_ns) {
       late.peers = PeerExcess::of({part_ns - margin_ns});
     } else {
@@ -461,11 +573,11 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const Facts& step) {
 }
 
 // Of a loop between two of the barrier's collectives, such as a sub-cycle or a library's solver.
-void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& usual) {
+void StepJudge::charge_extra_turns(Grown& grown, Held& held, const Facts& step) {
   const Record& record = *held.leg->longest;
   const Nanos room_ns = std::min(grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes));
   if (room_ns <= grown.least_ns()) return;
-  const std::vector<const Record*> paths = usual.paths_like(*held.leg);
+  const std::vector<const Record*> paths = step.usual.paths_like(*held.leg);
   if (paths.size() < kLeastUsualPaths) return;
   const Chain& usual_chain = paths[(paths.size() - 1) / 2]->chains.front();
   if (std::optional<Cause> own = one_ranks_new_loop(record.chains.front(), usual_chain, room_ns)) {
@@ -479,7 +591,9 @@ void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& us
   if (extra_ns <= grown.least_ns()) return;
   grown.left_ns -= extra_ns;
   const NodeId node = record.chains.front().links[loop->link].node;
-  const Turned turned = who_turned(record, *loop, extra_ns, paths);
+  const Turned turned = held.sat_out_ns(extra_ns, step) > 0
+                            ? Turned::one_rank
+                            : who_turned(record, *loop, extra_ns, paths);
   add_shared(held.causes, loop->ops,
              {.kind = turned == Turned::cannot_tell ? CauseKind::unknown : CauseKind::op,
               .node = node,
@@ -517,7 +631,12 @@ void StepJudge::charge_new_phase(Grown& grown, const Facts& step) {
       std::ranges::any_of(walked_links(*leg.chain()), is_usual)) {
     return;
   }
-  const Label op = ops_of(leg, step.usual).front().op;
+  Label op = ops_of(leg, step.usual).front().op;
+  Nanos new_ns = grown.phase->duration_ns;
+  for (const Held* one : grown.legs)
+    new_ns -= next_steps_work_ns(*one->leg, step) + sum_of_excess_ns(one->causes);
+  if (leg.longest && leg.longest->mean_wait_ns) grown.left_ns = std::min(grown.left_ns, new_ns);
+  if (grown.left_ns <= grown.least_ns()) return;
   const auto add = [&](CauseKind kind, CauseScope scope, NodeId node, Nanos time_ns) {
     grown.left_ns -= time_ns;
     add_cause(held.causes, {{.kind = kind,
@@ -573,7 +692,7 @@ void StepJudge::add_new_causes(Grown& grown, const Facts& step) {
   for (const Held* held : grown.legs) grown.left_ns -= sum_of_excess_ns(held->causes);
   for (Held* held : grown.legs) {
     if (grown.left_ns <= 0 || held->leg->chain() == nullptr) continue;
-    charge_extra_turns(grown, *held, step.usual);
+    charge_extra_turns(grown, *held, step);
     charge_long_ops(grown, *held, step);
   }
   if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;

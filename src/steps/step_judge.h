@@ -41,7 +41,7 @@ class StepJudge {
 
   static void add_new_causes(Grown& grown, const Facts& step);
   static void charge_long_ops(Grown& grown, Held& held, const Facts& step);
-  static void charge_extra_turns(Grown& grown, Held& held, const UsualStep& usual);
+  static void charge_extra_turns(Grown& grown, Held& held, const Facts& step);
   static void charge_extra_runs(Grown& grown, const Facts& step);
   static void charge_new_phase(Grown& grown, const Facts& step);
 };

@@ -24,7 +24,7 @@ set(with_faults
 set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
                        mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
-set(without_witness examples mpi_own_code mpi_steps)
+set(without_witness examples mpi_own_code mpi_steps uneven_work)
 # Under a sanitizer these are in the second suite, but for their marked fault tests. They test the
 # viewer, readers or the tests' own Python,
 set(second_if_sanitized

@@ -86,6 +86,7 @@ def test_csv_agrees_with_json(night):
         assert (int(cells["generation"]), cells["state"]) == (row["generation"], row["state"])
         assert [int(node) for node in cells["last"].split()] == row.get("last", [])
         assert cells["cause_excess_ns"] == str((row.get("cause") or {}).get("excess_ns", ""))
+        assert (cells["unexamined"] == "true") == row.get("unexamined", False)
 
 
 def test_a_trace_has_no_overlaps_and_its_arrows_end_in_slices(night):

@@ -123,6 +123,7 @@ class RandomRecords {
     for (auto ties = below(3) * below(9); ties > 0; --ties) one.ties.add(node());
     one.error_ns = any();
     if (coin()) one.margin_ns = any();
+    if (coin()) one.mean_wait_ns = any();
     if (coin()) one.cause = cause();
     while (one.cause && coin()) one.other_causes.push_back(cause());
     for (auto chains = below(7); chains > 0; --chains) one.chains.push_back(chain(one.chains));

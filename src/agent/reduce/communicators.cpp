@@ -517,8 +517,11 @@ void Communicators::tell_children(const Communicator& communicator) {
 }
 
 void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walker) {
-  if (!rows.rows.empty())
-    delays_.mark(rows.rows, std::exchange(communicator.passed_until, rows.rows.back().last.time));
+  if (!rows.rows.empty()) {
+    const auto since = std::exchange(communicator.passed_until, rows.rows.back().last.time);
+    delays_.mark(rows.rows, since);
+    delays_.add_waits(rows.rows, since, communicator.reduction.group()->members);
+  }
   const std::optional<NodeId> parent = communicator.reduction.group()->parent;
   if (!parent) {
     Communicator& whole = whole_of(communicator);

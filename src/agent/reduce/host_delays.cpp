@@ -6,6 +6,7 @@ namespace lastin::agent {
 namespace {
 
 constexpr std::size_t kMostDelaysKept = 65'536;
+constexpr std::size_t kMostWaitsKept = 16'384;
 constexpr std::size_t kMostDelayGaps = 16;
 // An op ends with its arrival, but the two may be put on the run's clock in different turns.
 constexpr Nanos kEndErrorNs = 20 * kMicro;
@@ -40,6 +41,16 @@ bool raise_their_means(std::span<const Stretch> notable, Nanos within_ns) {
   return work_ns > within_ns / kMostDelayedOneIn;
 }
 
+// Those after the first `known` may reach back a little.
+template <class Item>
+void sort_in_new_ends(std::deque<Item>& items, std::ptrdiff_t known) {
+  if (std::ssize(items) == known) return;
+  const auto fresh = items.begin() + known;
+  const RunTime earliest = std::ranges::min_element(fresh, items.end(), {}, &Item::ended)->ended;
+  std::ranges::sort(std::ranges::upper_bound(items.begin(), fresh, earliest, {}, &Item::ended),
+                    items.end(), {}, &Item::ended);
+}
+
 }  // namespace
 
 void HostDelays::note_gap(RunTime from, RunTime to) {
@@ -60,9 +71,14 @@ void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, Run
     if (delay_ns >= kNamedDelayNs)
       found_.push_back({stretch.to, static_cast<std::uint32_t>(delay_us)});
   };
-  for (const Stretch& stretch : lane.notable(seen, horizon))
+  for (const Stretch& stretch : lane.notable(seen, horizon)) {
     note(stretch,
          stretch.call ? delay_in_call_ns(lane, stretch) : delay_in_work_ns(rank, lane, stretch));
+    if (!stretch.call || stretch.to <= seen || &lane != &rank.lanes()[rank.main_lane()]) continue;
+    const Nanos excess_ns = stretch.to - stretch.from - lane.mean_ns(stretch);
+    if (excess_ns >= kNamedDelayNs)
+      waits_.push_back({stretch.from, stretch.to, rank.id(), excess_ns});
+  }
   const bool hides_delays = raise_their_means(lane.notable(seen, horizon), horizon - seen);
   // Where an op varies widely, a run can lose its core and yet be routine.
   if (hides_delays || lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
@@ -78,6 +94,7 @@ void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, Run
 
 void HostDelays::update(Ranks& ranks, RunTime horizon) {
   const auto known = std::ssize(found_);
+  const auto known_waits = std::ssize(waits_);
   seen_.resize(ranks.all().size());
   for (auto seen = seen_.begin(); Rank & rank : ranks.all()) {
     for (std::size_t lane = 0; lane < rank.lanes().size(); ++lane)
@@ -85,12 +102,9 @@ void HostDelays::update(Ranks& ranks, RunTime horizon) {
     ++seen;
   }
   updated_ = horizon;
-  if (std::ssize(found_) == known) return;
-  // The new ones may reach back a little.
-  const auto fresh = found_.begin() + known;
-  const RunTime earliest = std::ranges::min_element(fresh, found_.end(), {}, &Found::ended)->ended;
-  std::ranges::sort(std::ranges::upper_bound(found_.begin(), fresh, earliest, {}, &Found::ended),
-                    found_.end(), {}, &Found::ended);
+  sort_in_new_ends(found_, known);
+  sort_in_new_ends(waits_, known_waits);
+  while (waits_.size() > kMostWaitsKept) waits_.pop_front();
   for (; found_.size() > kMostDelaysKept; found_.pop_front())
     forgotten_until_ = found_.front().ended;
 }
@@ -114,6 +128,19 @@ void HostDelays::mark(std::span<Row> rows, std::optional<RunTime> since) const {
   for (auto delay = std::ranges::upper_bound(found_, began, {}, &Found::ended);
        delay != found_.end() && delay->ended - kEndErrorNs <= rows.back().last.time; ++delay) {
     raise(delay->ended - kEndErrorNs, delay->ended, delay->length_us);
+  }
+}
+
+// A wait in the barrier's own collective lies across a row's end, and its row has it already.
+void HostDelays::add_waits(std::span<Row> rows, std::optional<RunTime> since,
+                           const NodeSet& members) const {
+  if (rows.empty() || !since) return;
+  auto row = rows.begin();
+  for (auto wait = std::ranges::upper_bound(waits_, *since, {}, &LongWait::ended);
+       wait != waits_.end() && wait->ended <= rows.back().last.time; ++wait) {
+    while (row->last.time < wait->ended) since = row++->last.time;
+    if (wait->began > *since && members.contains(wait->rank))
+      row->waits_ns += static_cast<double>(wait->excess_ns);
   }
 }
 

@@ -117,6 +117,18 @@ void Reduction::add_ties(Row& row, std::size_t last, std::size_t at, const RunCl
   row.runner_up = runner_up != 0 ? clock.at(runner_up) : kNobody;
 }
 
+void Reduction::sum_waits(Row& row, std::size_t at, std::uint64_t latest,
+                          const RunClock& clock) const {
+  std::uint64_t sum_ticks = 0;
+  for (const Column& column : columns_) sum_ticks += latest - column.ticks()[at];
+  const std::size_t members = columns_.size();
+  row.waits_ns =
+      static_cast<double>(members) * static_cast<double>(clock.length_ns(sum_ticks / members));
+  // A component's ranks lie together, so two tell, and the others' ops stay out of the cache.
+  for (const Column* end : {&columns_.front(), &columns_.back()})
+    row.mixed_calls |= end->rank().op(end->work(at).op).kind->site != row.op->site;
+}
+
 void Reduction::reduce_columns(const RunClock& clock, Nanos tie_ns) {
   std::uint64_t first = local_.end();
   std::uint64_t end = ~std::uint64_t{0};
@@ -144,6 +156,8 @@ void Reduction::reduce_columns(const RunClock& clock, Nanos tie_ns) {
     row.op = op.kind;
     row.op_ns = clock.length_ns(timeline::unpack_ticks(work.length));
     row.call = columns_.front().rank().op(columns_.front().work(at).op).kind->to;
+    if (row.last.time - std::exchange(previous_here_, row.last.time) >= kWaitsSummedNs)
+      sum_waits(row, at, ticks, clock);
     if (ticks - second <= tie_ticks) {
       add_ties(row, index, at, clock, tie_ticks);
     } else if (second != 0) {
@@ -154,14 +168,18 @@ void Reduction::reduce_columns(const RunClock& clock, Nanos tie_ns) {
 }
 
 // All sources begin at `first`.
-Rows Reduction::merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos tie_ns) {
+Rows Reduction::merge(std::uint64_t first, std::uint64_t end, const Placement& placement,
+                      Nanos tie_ns) {
   struct Source {
     const Row* row;
     const Contender* tie;
+    double members;
   };
-  std::vector<Source> sources{{local_.rows.data(), local_.ties.data()}};
+  std::vector<Source> sources{
+      {local_.rows.data(), local_.ties.data(), static_cast<double>(columns_.size())}};
   for (const auto& [agent, child] : children_) {
-    sources.push_back({child.rows.data(), child.ties.data()});
+    sources.push_back({child.rows.data(), child.ties.data(),
+                       static_cast<double>(placement.subtree(*group_, agent).size())});
   }
   Rows merged{first};
   merged.rows.reserve(end - first);
@@ -175,8 +193,9 @@ Rows Reduction::merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos
     Row row = *best;
     row.ties = 0;
     row.call = sources.front().row->call;
-    const bool lists_all =
-        row.last.time - std::exchange(previous_, row.last.time) >= kListsAllTiesNs;
+    row.waits_ns = 0;
+    const Nanos duration_ns = row.last.time - std::exchange(previous_, row.last.time);
+    const bool lists_all = duration_ns >= kListsAllTiesNs;
     RunTime latest_tie = kNobody;
     const auto consider = [&](const Contender& other) {
       const RunTime latest = other.time + other.error_ns;
@@ -191,13 +210,18 @@ Rows Reduction::merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos
     for (Source& source : sources) {
       row.runner_up = std::max(row.runner_up, source.row->runner_up);
       row.delay_us = std::max(row.delay_us, source.row->delay_us);
+      if (duration_ns >= kWaitsSummedNs) {
+        row.mixed_calls |= source.row->mixed_calls || source.row->op->site != row.op->site;
+        row.waits_ns += source.row->waits_ns +
+                        source.members * static_cast<double>(row.last.time - source.row->last.time);
+      }
       if (source.row != best) consider(source.row->last);
       for (std::uint32_t i = 0; i < source.row->ties; ++i) consider(*source.tie++);
       ++source.row;
     }
     if (!lists_all && row.ties > kMostListedTies) {
       merged.ties.resize(merged.ties.size() - std::exchange(row.ties, 1));
-      merged.ties.push_back({latest_tie, 0, self, 0, true});
+      merged.ties.push_back({latest_tie, 0, placement.self(), 0, true});
     }
     merged.rows.push_back(row);
   }
@@ -227,7 +251,7 @@ std::optional<Rows> Reduction::advance(const RunClock& clock, const Placement& p
     for (auto& [agent, child] : children_) child.drop_before(generation);
   };
   drop_before(first);
-  Rows merged = merge(first, end, placement.self(), tie_ns);
+  Rows merged = merge(first, end, placement, tie_ns);
   drop_before(end);
   merged.jump_reason = std::exchange(jump_reason_, {});
   return merged;

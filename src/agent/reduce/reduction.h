@@ -95,7 +95,8 @@ class Reduction {
  private:
   void add_ties(Row& row, std::size_t last, std::size_t at, const RunClock& clock,
                 std::uint64_t tie_ticks);
-  Rows merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos tie_ns);
+  void sum_waits(Row& row, std::size_t at, std::uint64_t latest, const RunClock& clock) const;
+  Rows merge(std::uint64_t first, std::uint64_t end, const Placement& placement, Nanos tie_ns);
 
   const Group* group_ = nullptr;
   std::vector<Column> columns_;
@@ -103,7 +104,8 @@ class Reduction {
   std::map<NodeId, Rows> children_;
   std::uint64_t open_ = 0;
   std::string jump_reason_;
-  RunTime previous_ = kNobody;  // The last merged row's time.
+  RunTime previous_ = kNobody;       // The last merged row's time,
+  RunTime previous_here_ = kNobody;  // and that of this host's last.
 };
 
 }  // namespace lastin::agent

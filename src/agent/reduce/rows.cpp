@@ -8,6 +8,9 @@ namespace {
 
 constexpr std::uint64_t kMostGenerations = std::uint64_t{1} << 56;
 constexpr std::size_t kMessageBytes = std::size_t{1} << 20;
+constexpr std::uint64_t kHasDelay = 1;
+constexpr std::uint64_t kHasWaits = 2;
+constexpr std::uint64_t kMixedCalls = 4;
 
 // Times are relative to the one before, which keeps most to a byte or two.
 void encode_contender(const Contender& contender, const Contender& before, ByteWriter& out) {
@@ -71,8 +74,11 @@ std::uint64_t Rows::encode_some(ByteWriter& out) const {
     out.varint(static_cast<std::uint64_t>(place - listed.begin()));
     if (place == listed.end()) OpKinds::encode(*listed.emplace_back(row.op), out);
     out.varint(row.op_ns);
-    out.varint(std::uint64_t{row.ties} << 1 | (row.delay_us != 0 ? 1U : 0U));
+    const auto waits_us = static_cast<std::uint64_t>(std::min(row.waits_ns / kMicro, 0x1p56));
+    out.varint(std::uint64_t{row.ties} << 3 | (row.mixed_calls ? kMixedCalls : 0) |
+               (waits_us != 0 ? kHasWaits : 0) | (row.delay_us != 0 ? kHasDelay : 0));
     if (row.delay_us != 0) out.varint(row.delay_us);
+    if (waits_us != 0) out.varint(waits_us);
     for (std::uint32_t i = 0; i < row.ties; ++i) encode_contender(*tie++, row.last, out);
   }
   return next;
@@ -91,10 +97,12 @@ Rows Rows::decode(ByteReader& in, const Placement& placement, OpKinds& kinds) {
     if (place == listed.size()) listed.push_back(&kinds.decode(in));
     row.op = listed[place];
     row.op_ns = static_cast<Nanos>(in.at_most(-kNobody.ns));
-    const std::uint64_t ties_and_flag = in.at_most(2 * std::uint64_t{in.remaining()} + 1);
-    row.ties = static_cast<std::uint32_t>(ties_and_flag >> 1);
-    if ((ties_and_flag & 1) != 0)
+    const std::uint64_t ties_and_flags = in.at_most(8 * std::uint64_t{in.remaining()} + 7);
+    row.ties = static_cast<std::uint32_t>(ties_and_flags >> 3);
+    row.mixed_calls = (ties_and_flags & kMixedCalls) != 0;
+    if ((ties_and_flags & kHasDelay) != 0)
       row.delay_us = static_cast<std::uint32_t>(in.at_most(Row::kAnyDelayUs));
+    if ((ties_and_flags & kHasWaits) != 0) row.waits_ns = static_cast<double>(in.varint()) * kMicro;
     for (std::uint32_t i = 0; i < row.ties; ++i) {
       decoded.ties.push_back(decode_contender(row.last, in, placement));
     }

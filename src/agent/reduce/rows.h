@@ -24,6 +24,9 @@ inline constexpr RunTime kNobody{-(Nanos{1} << 57)};
 // A delay of a millisecond is promised a name, and may be measured as a little less.
 inline constexpr Nanos kNamedDelayNs = 900 * kMicro;
 
+// Only in a generation this long are all members' waits summed, which bounds what that costs.
+inline constexpr Nanos kWaitsSummedNs = kMilli;
+
 struct Row {
   static constexpr std::uint32_t kAnyDelayUs = ~0U;  // It cannot be told whether there was one.
 
@@ -34,6 +37,11 @@ struct Row {
   std::uint32_t ties = 0;          // How many of Rows::ties are this row's.
   std::uint32_t delay_us = 0;      // The longest that ended in it (host_delays.h).
   const SiteName* call = nullptr;  // As the lowest member here made it. It does not travel.
+  // Summed over the members, as for Record::mean_wait_ns. It is no integer, so as never to
+  // overflow.
+  double waits_ns = 0;
+  // They came from different code, as components do, so their waits say nothing of each other.
+  bool mixed_calls = false;
 };
 
 struct Rows {

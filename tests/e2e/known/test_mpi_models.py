@@ -1,15 +1,7 @@
 """Open bugs in the causes and steps of small MPI models with known delays."""
 
-from statistics import median
-
 from known_issues import known_issue, promised
 from model_jobs import charged, line_of, model, own_cache, ring, steps  # noqa: F401
-
-
-def median_ms(found, numbers, **wanted):
-    """Over those steps, of the excess of the ops that fit."""
-    return median(charged(found[number]["causes"], "excess_ns", kind="op", **wanted)
-                  for number in numbers) / 1e6
 
 
 @known_issue("diagnostics-window-shifts-steps")
@@ -21,36 +13,12 @@ def test_a_delay_in_an_averaging_window_is_in_its_own_step(lastin, model):
         assert found[50]["duration_ns"] > 500e6
 
 
-@known_issue("periodic-work-before-the-last-op-has-no-cause")
-def test_periodic_work_of_all_ranks_just_before_the_last_op_is_a_cause(lastin, model):
-    ring(lastin, 2, model("uneven_work"), "radiation", 70).finish()
-    added_ms = median_ms(steps(lastin), range(30, 70, 5))
-    with promised():
-        assert added_ms > 12  # Of 24.
-
-
-@known_issue("two-writers-read-as-all-ranks")
-def test_output_of_two_ranks_just_before_the_sum_is_not_put_on_all(lastin, model):
-    ring(lastin, 8, model("uneven_work"), "writers", 100).finish()
-    common_ms = median_ms(steps(lastin), range(30, 100, 5), scope="all")
-    with promised():
-        assert common_ms < 20  # Of 40.
-
-
 @known_issue("rank-with-more-blocks-is-not-charged")
 def test_a_rank_that_always_has_more_blocks_is_charged(lastin, model):
     ring(lastin, 4, model("uneven_work"), "blocks", 150).finish()
     lost_ns = charged(lastin.json("top", "--by", "rank"), node=2)
     with promised():
         assert lost_ns > 0.9e9  # Of 1.8 s.
-
-
-@known_issue("late-diagnostics-take-the-usual-work")
-def test_diagnostics_at_a_steps_end_are_not_charged_its_usual_work(lastin, model):
-    ring(lastin, 2, model("uneven_work"), "diagnostics", 85).finish()
-    added_ms = median_ms(steps(lastin), range(30, 81, 10))
-    with promised():
-        assert added_ms < 12  # They take 4.
 
 
 @known_issue("many-fields-took-more-than-their-step")

@@ -6,17 +6,6 @@ from known_issues import known_issue, promised
 from model_jobs import charged, model, own_cache, ring, steps  # noqa: F401
 
 
-@known_issue("halo-hides-one-ranks-further-turns")
-def test_one_ranks_further_turns_are_its_own_though_a_halo_follows(lastin, model):
-    ring(lastin, 2, model("lone_turns")).finish()
-    found = steps(lastin)
-    causes = [found[number]["causes"] for number in range(40, 121, 20)]
-    own_ns = median(charged(one, "excess_ns", kind="op", scope="node", node=1) for one in causes)
-    common_ns = median(charged(one, "excess_ns", kind="op", scope="all") for one in causes)
-    with promised():  # They take over 20 ms.
-        assert own_ns > 15e6 > common_ns
-
-
 @known_issue("many-brief-stops-hide-a-file")
 def test_a_long_wait_for_a_file_is_no_stop_because_brief_ones_fell_in_it(lastin, model):
     ring(lastin, 2, model("stopped_on_a_lock")).finish()

@@ -14,14 +14,3 @@ def test_a_slow_row_of_a_grid_is_charged(lastin, model):
                     for number in range(40, 121, 20))
     with promised():
         assert own_ns > 50e6  # Of 100 ms.
-
-
-@known_issue("one-rows-further-turns-put-on-all")
-def test_further_turns_of_one_row_are_charged_to_a_rank_of_it(lastin, model):
-    ring(lastin, 6, model("hard_row")).finish()
-    found = steps(lastin)
-    own_ns = median(sum(charged(found[number]["causes"], "excess_ns", kind="op", scope="node",
-                                node=rank) for rank in (2, 3))
-                    for number in range(40, 121, 20))
-    with promised():
-        assert own_ns > 18e6  # Of 36 ms.

@@ -108,7 +108,7 @@ void GenerationCsv::saved(Buffer& out, const Record& record) const {
   } else {
     append(out, ",,,,");
   }
-  append(out, "\n");
+  append(out, record.unexamined ? ",true\n" : ",false\n");
 }
 
 void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,
@@ -117,7 +117,7 @@ void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,
   number(out, generation);
   text(out, word(state));
   text(out, reason.text);
-  append(out, ",,,,,,,,,,,,,,,,,,,,,,\n");
+  append(out, ",,,,,,,,,,,,,,,,,,,,,,,\n");
 }
 
 }  // namespace lastin::query

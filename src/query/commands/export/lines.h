@@ -30,7 +30,7 @@ class GenerationCsv {
       "run,barrier,generation,state,reason,triggered_ns,duration_ns,usual_ns,verdict,last,"
       "ready_last,error_ns,margin_ns,waited_on_node,waited_on_op,cause_kind,cause_node,cause_host,"
       "cause_op,cause_source,cause_duration_ns,cause_typical_ns,cause_excess_ns,cause_scope,"
-      "cause_runs,cause_state,cause_function\n";
+      "cause_runs,cause_state,cause_function,unexamined\n";
 
   explicit GenerationCsv(const Source& source);
 
