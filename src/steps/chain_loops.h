@@ -4,12 +4,13 @@
 
 #include <span>
 
+#include "base/link_kind.h"
 #include "record/record.h"
 
 namespace lastin {
 
 // It is time inside a call, and no op of the program's.
-inline bool is_call(const Link& link) { return link.op.name().starts_with("MPI_"); }
+inline bool is_call(const Link& link) { return kind_of_name(link.op.name()) != LinkKind::work; }
 
 // Those that follow each other on the path. The ones after a fold do not.
 std::span<const Link> walked_links(const Chain& chain);

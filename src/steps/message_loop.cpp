@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/link_kind.h"
+
 namespace lastin {
 namespace {
 
@@ -42,7 +44,7 @@ std::uint64_t message_loop_turns(const Record& record, double least_turns,
   PathShares shares;
   for (auto link = chain.links.begin(); link != chain.links.end(); ++link) {
     chain_ns += static_cast<double>(link->duration_ns) + static_cast<double>(link->wait_ns);
-    if (link >= end || link->op.name().starts_with("MPI_")) continue;
+    if (link >= end || kind_of_name(link->op.name()) != LinkKind::work) continue;
     const bool own = !others.contains(link->node);
     PathShare& share = shares.at(PathKind::op, {}, own ? link->op : Label());
     share.runs += own ? scale : 0;

@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "base/link_kind.h"
 #include "blame/split.h"
 #include "steps/chain_loops.h"
 
@@ -117,10 +118,7 @@ Nanos sum_of_excess_ns(std::span<const CauseSum> causes) {
   return sum_ns;
 }
 
-bool is_in_call(const Label& op) {
-  // Unless it reads or writes a file, that is no rank's work.
-  return op.name().starts_with("MPI_") && !op.name().starts_with("MPI_File");
-}
+bool is_in_call(const Label& op) { return kind_of_name(op.name()) == LinkKind::wait; }
 
 bool is_outsider(NodeId node, const StepJudge::Facts& step) {
   return !step.members.empty() && !step.members.contains(node);

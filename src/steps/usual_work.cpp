@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "base/link_kind.h"
+
 namespace lastin {
 namespace {
 
@@ -35,7 +37,7 @@ WorkTrace trace_of(const Record& record, auto is_usual) {
                   .generation_ns = record.duration_ns};
   for (const Link& link : inner_links(record)) {
     // Time inside a call is listed only if it happens to be long.
-    if (link.op.name().starts_with("MPI_") || !is_usual(link.op)) continue;
+    if (kind_of_name(link.op.name()) != LinkKind::work || !is_usual(link.op)) continue;
     ++trace.runs;
     trace.time_ns += link.duration_ns;
     trace.longest_ns = std::max(trace.longest_ns, link.duration_ns);

@@ -30,7 +30,7 @@ bool LongWaits::review() {
   for (Rank& rank : ranks_.all()) {
     Watched& watched = *next++;
     if (rank.lanes().empty()) continue;
-    const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
+    const timeline::Lane& lane = rank.reader().segment().lane(rank.main_lane());
     const std::uint64_t called = lane.called_ticks();
     if (called >= long_ago || called < known_by) continue;
     if (lane.polled_ticks <= long_ago && !is_inside_a_call(lane)) continue;

@@ -51,7 +51,7 @@ class LaneTail {
  public:
   LaneTail(Rank& rank, std::uint16_t index)
       : rank_(&rank),
-        lane_(&rank.reader().segment().lanes.at(index)),
+        lane_(&rank.reader().segment().lane(index)),
         index_(index),
         head_(lane_->entries.head()),
         oldest_(head_ - std::min(head_, kEntriesWithRequests)),

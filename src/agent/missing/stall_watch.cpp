@@ -68,10 +68,8 @@ StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t calle
 std::uint64_t StallWatch::latest_call_ticks() const {
   std::uint64_t latest = 0;
   for (Rank& rank : ranks_.all()) {
-    const timeline::Segment& segment = rank.reader().segment();
-    const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);
-    for (const timeline::Lane& lane : std::span(segment.lanes).first(lanes))
-      latest = std::max(latest, lane.called_ticks());
+    for (std::uint32_t lane = rank.lanes_used(); lane-- > 0;)
+      latest = std::max(latest, rank.reader().segment().lane(lane).called_ticks());
   }
   return latest;
 }
@@ -135,7 +133,7 @@ void StallWatch::review_ranks(std::int64_t beats) {
     auto& [stillness, unusual, latest_poll_ticks, earlier_poll_ticks] = *watched++;
     if (rank.lanes().empty()) continue;
     const bool dead = ends_.dead.contains(rank.id());
-    const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
+    const timeline::Lane& lane = rank.reader().segment().lane(rank.main_lane());
     const Stillness::Turn turn =
         stillness.take_turn(lane.called_ticks(), clock_, beats, !being_ended_);
     if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)

@@ -37,11 +37,15 @@ AttachedRank greet(Fd socket) {
     throw BadInput("a rank's probe is of another version than lastin-agent");
   }
   const Fd file(got.files[0]);
-  void* const memory =
-      mmap(nullptr, sizeof(timeline::Segment), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  // The file's size is sealed.
+  const bool has_most = lseek(file.get(), 0, SEEK_END) ==
+                        timeline::Segment::bytes_with(timeline::Segment::kMostLanes);
+  const std::uint32_t lanes = has_most ? timeline::Segment::kMostLanes : timeline::Segment::kLanes;
+  const std::size_t bytes = timeline::Segment::bytes_with(lanes);
+  void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   checked(memory != MAP_FAILED ? 0 : -1, "cannot map a rank's timeline");
-  madvise(memory, sizeof(timeline::Segment), MADV_DONTFORK);
-  return {hello, std::move(socket), static_cast<timeline::Segment*>(memory),
+  madvise(memory, bytes, MADV_DONTFORK);
+  return {hello, std::move(socket), static_cast<timeline::Segment*>(memory), lanes,
           std::vector<Fd>(got.files.begin() + 1, got.files.end())};
 }
 

@@ -17,7 +17,8 @@ struct AttachedRank {
   timeline::Hello hello;
   Fd socket;
   timeline::Segment* segment = nullptr;  // Mapped until the process ends.
-  std::vector<Fd> handed_back;           // By the lowest, if it returns.
+  std::uint32_t lanes = timeline::Segment::kLanes;
+  std::vector<Fd> handed_back;  // By the lowest, if it returns.
 };
 
 // Or it has told its agent that it records no more.

@@ -45,7 +45,7 @@ class HostDelays {
   RunTime updated_;
   RunTime forgotten_until_ = kNobody;
   // By rank and lane: the stretches that ended by then have been looked at.
-  std::vector<std::array<RunTime, timeline::Segment::kLanes>> seen_;
+  std::vector<std::array<RunTime, timeline::Segment::kMostLanes>> seen_;
 };
 
 }  // namespace lastin::agent

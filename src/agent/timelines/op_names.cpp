@@ -6,6 +6,8 @@
 #include <optional>
 #include <set>
 
+#include "base/link_kind.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -32,7 +34,9 @@ std::string with_line(const Frame& frame) {
 
 std::string_view call_of(const SiteName& site) {
   if (site.call.empty() && site.region.empty()) return "lastin_region_end";
-  return last_bytes(!site.call.empty() ? site.call : site.region, kMostFunctionBytes);
+  std::string_view call = !site.call.empty() ? site.call : site.region;
+  if (site.call.starts_with(kRuntimePrefix)) call.remove_prefix(kRuntimePrefix.size());
+  return last_bytes(call, kMostFunctionBytes);
 }
 
 std::string innermost_source(Frames frames) {
@@ -173,7 +177,12 @@ Label namesakes_work_label(const SiteName* from, const SiteName& to) {
   return parting(begin.frames, end.frames) ? work_label(&begin, end) : work_label(from, to);
 }
 
-Label region_label(const SiteName& begin) { return Label(begin.region, source_at(begin)); }
+Label region_label(const SiteName& begin) {
+  // A task may have no name but its function's.
+  const bool unnamed = begin.region == kTaskPrefix && !begin.frames.empty();
+  return Label(unnamed ? begin.region + function_of(begin.frames.back()) : begin.region,
+               source_at(begin));
+}
 
 Label path_label(const SiteName& site, std::span<const SiteName* const> namesakes) {
   std::set<const Frame*, std::greater<>> telling;
@@ -192,7 +201,10 @@ Label path_label(const SiteName& site, std::span<const SiteName* const> namesake
 }
 
 Label call_label(const SiteName& site) {
-  return Label(fmt::format("{} in {}", call_of(site), call_path(site.frames)), source_at(site));
+  const std::string_view prefix = site.call.starts_with(kRuntimePrefix) ? kRuntimePrefix : "";
+  if (!prefix.empty() && site.frames.empty()) return Label(site.call.substr(0, kMaxNameBytes));
+  return Label(fmt::format("{}{} in {}", prefix, call_of(site), call_path(site.frames)),
+               source_at(site));
 }
 
 }  // namespace lastin::agent

@@ -48,7 +48,14 @@ OpTotals Totals::in_nanos(const Counts& counts, Nanos most_ns) const {
           .wait_ns = std::min(clock_.length_ns(counts.call_ticks), most_ns)};
 }
 
-// A rank's time is that of one thread, the one that entered most generations. Failing that, it
+// A task runtime's rank has the time of its average worker, and all its tasks.
+Totals::Counts Totals::of_average_worker(const Counts& all, const Rank& rank) {
+  const std::uint64_t workers = std::max<std::size_t>(rank.workers().size(), 1);
+  return {all.runs, all.work_ticks / workers, all.call_ticks / workers,
+          all.off_cpu_ticks / workers};
+}
+
+// Any other's time is that of one thread, the one that entered most generations. Failing that, it
 // stays the same thread's. A helper that only listens spends longer in calls than any.
 std::pair<Totals::Counted, OpTotals> Totals::read(Rank& rank, Nanos now_ns) {
   struct LaneShare {
@@ -57,7 +64,7 @@ std::pair<Totals::Counted, OpTotals> Totals::read(Rank& rank, Nanos now_ns) {
   };
   const std::vector<Counts>& told = told_of(rank);
   const timeline::Segment& segment = rank.reader().segment();
-  std::array<LaneShare, timeline::Segment::kLanes> shares{};
+  std::vector<LaneShare> shares(std::max(rank.lanes_used(), 1U));
   changes_.clear();
   for (std::size_t place = 1; place < told.size(); ++place) __builtin_prefetch(&segment.ops[place]);
   for (std::size_t place = 1; place < told.size(); ++place) {
@@ -75,12 +82,20 @@ std::pair<Totals::Counted, OpTotals> Totals::read(Rank& rank, Nanos now_ns) {
     shares[op.lane].sum.add(since);
     shares[op.lane].generations += op.ends_in_generation ? since.runs : 0;
   }
+  if (!rank.workers().empty()) {
+    Counts all;
+    for (const std::uint16_t lane : rank.workers())
+      all.add(lane < shares.size() ? shares[lane].sum : Counts{});
+    OpTotals sum = in_nanos(of_average_worker(all, rank), now_ns);
+    sum.node = rank.id();
+    return {counted_[rank.id()], sum};
+  }
   Counted counted = counted_[rank.id()];
   const auto time_ns = [&](const LaneShare& share) {
     return std::min(clock_.length_ns(share.sum.work_ticks + share.sum.call_ticks), now_ns);
   };
   const auto merit = [&](const LaneShare& share) {
-    const bool same = &share == &shares[counted.lane];
+    const bool same = &share - shares.data() == counted.lane;
     // Another's stretch that has only now ended can reach back over time that is counted already.
     const bool fits =
         time_ns(share) > 0 && (same || time_ns(share) <= 2 * (now_ns - counted.until_ns));
@@ -98,13 +113,16 @@ void Totals::add_rows(Rank& rank, std::uint16_t lane, TotalsWindow& window) {
   const std::vector<Counts>& told = told_[rank.id()];
   const std::size_t first = window.rows.size();
   for (const Change& change : changes_) {
-    if (change.lane != lane) continue;
+    if (rank.workers().empty() ? change.lane != lane
+                               : std::ranges::count(rank.workers(), change.lane) == 0)
+      continue;
     const std::uint32_t place = place_of(*change.kind, window);
     by_place_.resize(window.ops.size());
     by_place_[place].add(change.now.since(told[change.index]));
   }
   for (std::uint32_t place = 0; place < by_place_.size(); ++place) {
-    OpTotals row = in_nanos(std::exchange(by_place_[place], {}), window.to_ns);
+    OpTotals row =
+        in_nanos(of_average_worker(std::exchange(by_place_[place], {}), rank), window.to_ns);
     if (row == OpTotals{}) continue;
     row.node = rank.id();
     row.op = place;

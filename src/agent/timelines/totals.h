@@ -63,6 +63,7 @@ class Totals {
   // What the rank has booked since the window began. It leaves `changes_` for the next function.
   std::pair<Counted, OpTotals> read(Rank& rank, Nanos now_ns);
   void add_rows(Rank& rank, std::uint16_t lane, TotalsWindow& window);
+  static Counts of_average_worker(const Counts& all, const Rank& rank);
   [[nodiscard]] OpTotals in_nanos(const Counts& counts, Nanos most_ns) const;
   TotalsWindow start_window();
   TotalsWindow end_window();

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "base/link_kind.h"
 #include "query/read/sweep.h"
 #include "query/totals/interim_totals.h"
 #include "record/path_shares.h"
@@ -49,7 +50,7 @@ std::size_t main_barrier(std::span<const Window> windows);
 std::vector<Window> resolve_all(std::span<const Source> sources, Range range);
 
 // Of an MPI run's link: it is time inside a call, and no op of the program's.
-inline bool is_mpi_call(const Label& op) { return op.name().starts_with("MPI_"); }
+inline bool is_mpi_call(const Label& op) { return kind_of_name(op.name()) != LinkKind::work; }
 
 using TakeWindow = std::function<void(const TotalsWindow&)>;
 
