@@ -14,7 +14,7 @@
 namespace lastin::timeline {
 
 // The calls of the sites at which a task ends, and at which it calls the runtime.
-inline constexpr std::string_view kBetweenTasks = "runtime: idle worker";
+inline constexpr std::string_view kBetweenTasks = "runtime: end of a task";
 inline constexpr std::string_view kCalledByTask = "runtime: call from a task";
 // That of the wait before a task.
 inline constexpr std::string_view kScheduling = "runtime: wait for a worker";

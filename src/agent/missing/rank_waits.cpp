@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agent/stacks/traces.h"
+#include "timeline/handover.h"
 
 namespace lastin::agent {
 namespace {
@@ -65,7 +66,19 @@ class LaneTail {
   [[nodiscard]] std::uint64_t called_ticks() const { return lane_->called_ticks(); }
   [[nodiscard]] bool in_call() const {
     if (op_ == 0 || last().post().action >= timeline::Action::leave) return false;
+    // A task runtime's call that may wait begins with a post.
+    if (is_in(kRuntimePrefix) && !is_in(timeline::kBetweenTasks))
+      return lane_->entries.at(opening_).post().action != timeline::Action::none;
     return site_ == nullptr || !(site_->call.empty() || starts_a_request(site_->call));
+  }
+  // The op of the task that the thread is running, or of its part before a call. Or else 0.
+  [[nodiscard]] timeline::OpIndex task() const {
+    if (op_ == 0) return 0;
+    const timeline::Post post = last().post();
+    if (post.action == timeline::Action::leave && post.group != 0)
+      return rank_->op(post.group).is_task ? post.group : 0;
+    const bool calls = is_in(timeline::kCalledByTask) && rank_->op(op_).kind->region != 0;
+    return calls ? op_ : 0;
   }
   [[nodiscard]] std::uint64_t polled_ticks() const {
     return lane_->polled_ticks.load(std::memory_order_relaxed);
@@ -86,7 +99,8 @@ class LaneTail {
   [[nodiscard]] std::vector<JobStall::Frame> stack() const {
     if (site_ == nullptr) return {};
     Trace trace;
-    if (!site_->call.empty()) trace.places.push_back({site_->call});
+    const std::size_t prefix = is_in(kRuntimePrefix) ? kRuntimePrefix.size() : 0;
+    if (!site_->call.empty()) trace.places.push_back({site_->call.substr(prefix)});
     for (const auto* frames : {&site_->frames, &site_->callers}) {
       for (const SiteName::Frame& frame : *frames) trace.places.push_back(frame.place);
     }
@@ -134,6 +148,7 @@ class LaneTail {
     std::vector<std::uint64_t> lengths;
     for (const timeline::OpTotals& op : std::span(ops()).first(rank_->ops() + 1)) {
       if (op.ends.load().from != from) continue;
+      if (task() != 0 && op.ends.load().region != ops()[task()].ends.load().region) continue;
       for (const auto& length : std::span(op.recent).first(std::min(op.runs.load(), op.kRecent)))
         lengths.push_back(timeline::unpack_ticks(length.load()));
     }
@@ -336,12 +351,35 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
   return own;
 }
 
+// Of the rank's tasks that have run for too long, the one that began first.
+JobStall stall_in_task(Rank& rank, const std::vector<LaneTail>& tails, Nanos least_ns,
+                       HostView& host, const RunClock& clock) {
+  const LaneTail* stuck = nullptr;
+  for (const LaneTail& tail : tails) {
+    if (tail.task() != 0 && clock.horizon() - clock.at(tail.ticks()) >= least_ns &&
+        (stuck == nullptr || tail.ticks() < stuck->ticks()) && is_overdue(tail, clock))
+      stuck = &tail;
+  }
+  if (stuck == nullptr) return {};
+  JobStall::Place place = place_at_work(rank, *stuck, host, clock);
+  if (place.doing == Doing::unsampled) place.stack.clear();
+  const Label& task = rank.op(stuck->task()).kind->work;
+  place.stack.insert(place.stack.begin(), {std::string(task.name()), std::string(task.source())});
+  JobStall own{.since_ns = clock.at(stuck->ticks()).ns};
+  own.places[place].add(rank.id());
+  return own;
+}
+
+bool runs_a_task(const LaneTail& tail) { return tail.task() != 0; }
+
 }  // namespace
 
 JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
                   HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   if (tails.empty()) return {};
+  if (std::ranges::any_of(tails, runs_a_task) && !host.is_stopped(rank.id()))
+    return stall_in_task(rank, tails, 0, host, clock);
   return stall_of_thread(rank, earlier_poll_ticks, leading_thread(rank, tails, world, clock), world,
                          host, clock);
 }
@@ -358,8 +396,11 @@ JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const No
                           HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   const auto team_goes_on = [&](const LaneTail& tail) {
-    return tail.in_team() && clock.horizon() - clock.at(tail.called_ticks()) < kIdleThreadNs / 2;
+    return (tail.in_team() || !rank.workers().empty()) &&
+           clock.horizon() - clock.at(tail.called_ticks()) < kIdleThreadNs / 2;
   };
+  if (std::ranges::any_of(tails, runs_a_task) && !host.is_stopped(rank.id()))
+    return stall_in_task(rank, tails, kIdleThreadNs, host, clock);
   if (tails.empty() || std::ranges::any_of(tails, team_goes_on)) return {};
   const LaneTail& tail = leading_thread(rank, tails, world, clock);
   return is_habit(rank, tail, clock)

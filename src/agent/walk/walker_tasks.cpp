@@ -183,7 +183,10 @@ Cause Walker::cause_of_task_wait(const Wait& wait, const Link& link) {
   const auto [away_ns, absence] = absences_in(rank, lane, wait.released, wait.call.to, clock_);
   const bool was_away = 2 * away_ns >= excess_ns;
   // An idle thread may sleep, so only a lost core or a stop tells against its rank.
-  const bool kept_off = 2 * std::min(lost.kept_off_ns(), lost.sure_ns) >= excess_ns;
+  // The program's own sleeps at one go, and so queues for a core only when it is woken.
+  const bool dozes = wait.op != rank.op(wait.call.op).kind;
+  const bool kept_off =
+      2 * std::min(lost.kept_off_ns(), dozes ? lost.sure_ns : excess_ns) >= excess_ns;
   if (wait.forgotten) return cause_of(CauseKind::unknown, link, excess_ns, typical_ns);
   if (kept_off && is_ours(lost)) return cause_of(CauseKind::profiler, link, excess_ns);
   if (kept_off || was_away) {
