@@ -133,6 +133,18 @@ void Communicators::add_world(std::uint32_t ranks, const Birth& birth) {
            {});
 }
 
+Communicator* Communicators::invent(std::string_view name, std::uint32_t number,
+                                    timeline::OpIndex op) {
+  const Communicator* const world = find(MPI_COMM_WORLD);
+  if (world == nullptr) return nullptr;
+  const std::uint64_t id = mixed(world->id, timeline::hash_bytes(name));
+  Communicator* const made = add(id, {id, world->peers, world->members});
+  const std::uint64_t ticks = process.system.ticks();
+  announce(made, {Origin::dup, op, ticks}, {.ordinal = INT32_MAX - number, .parent = world->slot});
+  if (made != nullptr) process.writer->named(made->slot, ticks, name);
+  return made;
+}
+
 void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& birth) {
   // Ranks that get no communicator from the call must count it too.
   timeline::Change::Creation creation{};

@@ -62,6 +62,10 @@ class Communicators {
 
   void add_world(std::uint32_t ranks, const Birth& birth);
 
+  // One of all ranks that MPI does not know, and that is told from others by `number`. Null if
+  // there is no room.
+  Communicator* invent(std::string_view name, std::uint32_t number, timeline::OpIndex op);
+
   // Null for one that is not followed: MPI_COMM_SELF, or one with processes of another world.
   Communicator* find(auto handle) {
     if (bits_of(handle) != last_handle_) [[unlikely]] {

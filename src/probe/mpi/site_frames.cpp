@@ -7,6 +7,7 @@
 
 #include "probe/mpi/preload/loaded_object.h"
 #include "probe/mpi/python_frames.h"
+#include "probe/mpi/tasks.h"
 #include "timeline/libraries.h"
 
 namespace lastin::mpi {
@@ -72,7 +73,7 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
   const std::uintptr_t* const above = stack_ + (pointer - base) / sizeof base;
   const std::uintptr_t* const slot = return_slot(std::exchange(callee_, above), above, address);
   // MPI and a wrapper also lie between a callback and the program's call that led to it.
-  const bool programs = !code.is_probe() && !code.in_mpi_layer();
+  const bool programs = !code.is_probe() && !code.in_mpi_layer() && !tasks::runtime.has(code);
   if (programs || (frames_used_ == 0 && words_used_ < kSpareWords)) {
     words_[words_used_++] = static_cast<std::int32_t>(slot - stack_);
     binding_words_ += programs ? 0 : 1;
