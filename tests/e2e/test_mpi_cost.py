@@ -17,6 +17,11 @@ def callgrind(output, *flags):
             "--compress-strings=no", *flags]
 
 
+def all_instructions(output):
+    [total] = re.findall(r"^totals: (\d+)", output.read_text(), re.MULTILINE)
+    return int(total)
+
+
 def own_instructions(output, function):
     """Of the functions that match, without those that they call."""
     bodies = re.findall(rf"^fn=.*{function}.*\n((?:.+\n)*)", output.read_text(), re.MULTILINE)
@@ -52,8 +57,7 @@ def test_walks_over_exchanges(tmp_path):
     walks = "--toggle-collect=lastin::agent::Walker::run()"
     subprocess.run([*callgrind(tmp_path / "counts", walks), BUILD / "bin" / "agent_test",
                     "--gtest_filter=WalkCost.OfOneHost"], check=True)
-    [total] = re.findall(r"^totals: (\d+)", (tmp_path / "counts").read_text(), re.MULTILINE)
-    assert 300 < int(total) / (100 * 110) < 9_000
+    assert 300 < all_instructions(tmp_path / "counts") / (100 * 110) < 9_000
 
 
 def test_the_agent_of_a_solver(tmp_path):
@@ -63,5 +67,11 @@ def test_the_agent_of_a_solver(tmp_path):
                     "--gtest_filter=AgentCost.OfASolverOnANoisyMachine"], check=True)
     for one_of_each in ("SegmentReader::read_run", "Walker::run"):
         assert own_instructions(tmp_path / "counts", one_of_each) > 0
-    [total] = re.findall(r"^totals: (\d+)", (tmp_path / "counts").read_text(), re.MULTILINE)
-    assert 100 < int(total) / 50_000 < 2_000
+    assert 100 < all_instructions(tmp_path / "counts") / 50_000 < 2_000
+
+
+def test_finding_one_of_20_000_stacks(tmp_path):
+    search = "--toggle-collect=lastin::mpi::KnownStacks::find(*"
+    subprocess.run([*callgrind(tmp_path / "counts", search), BUILD / "bin" / "probe_test",
+                    "--gtest_filter=Stacks.OfALargeModel*"], check=True)
+    assert 50 < all_instructions(tmp_path / "counts") / 40_000 < 400

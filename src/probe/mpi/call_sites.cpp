@@ -30,8 +30,7 @@ constexpr std::size_t kMostForOtherCalls = kMaxIndexes - 1'536;
 constexpr std::size_t kMaxFullSites = kMaxIndexes - 512;
 // A recursion that branches has a new stack for every call, and each takes microseconds to unwind.
 constexpr std::size_t kMostRecursiveSiblings = 64;
-// Of an unlimited stack, the system tells only how far away the next mapping is for now.
-constexpr std::size_t kMostOwnStackBytes = std::size_t{1} << 30;
+constexpr std::size_t kMostPythonStacks = 8'192;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
 constinit FlatMap<SiteIndex> sites;
@@ -60,64 +59,30 @@ SiteIndex index_of(SiteFrames& frames, std::string_view call, bool begins_region
 
 }  // namespace
 
-CallSites::Fingerprint CallSites::fingerprint_of(const Caller& caller) {
-  Fingerprint stack{caller.stack};
-  auto words = frames_.words().subspan(frames_.words().empty() ? 0 : 1);
-  // A coroutine's stack may be made again, shorter, where this one was. A word of it is safe to
-  // read only once those before it have been found unchanged.
-  if (!words.empty() &&
-      own_stack_end_ - reinterpret_cast<std::uintptr_t>(caller.stack + words.back()) <
-          own_stack_bytes_) {
-    const std::size_t count = std::min(words.size(), stack.offsets.size());
-    std::copy_n(words.begin(), count, stack.offsets.begin());
-    words = words.subspan(count);
+void CallSites::forget_stacks() {
+  ops_.each_key([&](std::uint64_t key) { (*ops_.find(key))->stack = {}; });
+  stacks_.clear();
+}
+
+const KnownStacks::Stack* CallSites::stack_of(const Caller& caller, std::string_view region) {
+  if (stacks_.is_full()) forget_stacks();
+  const KnownStacks::Search search = stacks_.find(caller);
+  if (search.found != nullptr) return search.found;
+  frames_.unwind(caller.call, region, caller.stack,
+                 search.siblings < kMostRecursiveSiblings ? SiteFrames::Recursion::fold
+                                                          : SiteFrames::Recursion::stop);
+  KnownStacks::Stack* const stack =
+      stacks_.add(caller, search, frames_.words().subspan(frames_.words().empty() ? 0 : 1));
+  if (stack == nullptr) return nullptr;
+  stack->frames = timeline::hash_bytes(frames_.note().view());
+  if (!frames_.is_pythons() || *caller.call == 0) {
+    stack->site = index_of(frames_, caller.call, !region.empty());
   }
-  stack.digest = stack.digest_now(caller);
-  if (words.empty()) return stack;
-  stack.outer = outer_words_used_;
-  for (const std::int32_t offset : words) {
-    outer_words_.data()[outer_words_used_++] = {offset,
-                                                static_cast<std::uint32_t>(caller.stack[offset])};
-  }
-  outer_words_.data()[outer_words_used_++] = {};
   return stack;
 }
 
-void CallSites::forget_stacks() {
-  ops_.each_key([&](std::uint64_t key) { (*ops_.find(key))->stack = {}; });
-  stacks_used_ = 0;
-  outer_words_used_ = 1;
-  by_caller_.clear();
-}
-
-const CallSites::Stack* CallSites::stack_of(const Caller& caller, std::string_view region) {
-  // Arrays of varying size on the stack give one site many depths.
-  if (stacks_used_ == kMaxStacks || outer_words_used_ + SiteFrames::kMostWords > kMaxOuterWords)
-    forget_stacks();
-  Stack** first = by_caller_.insert(caller.stack[-1] ^ caller.region_hash ^
-                                    reinterpret_cast<std::uintptr_t>(caller.stack) << 16);
-  if (first == nullptr || stacks_.data() == nullptr || outer_words_.data() == nullptr)
-    return nullptr;
-  std::size_t siblings = 0;
-  for (const Stack* stack = *first; stack != nullptr; stack = stack->sibling, ++siblings) {
-    if (matches(stack->fingerprint, caller)) return stack;
-  }
-  frames_.unwind(caller.call, region, caller.stack,
-                 siblings < kMostRecursiveSiblings ? SiteFrames::Recursion::fold
-                                                   : SiteFrames::Recursion::stop);
-  Stack& stack = stacks_.data()[stacks_used_++];
-  stack = {.fingerprint = fingerprint_of(caller),
-           .frames = timeline::hash_bytes(frames_.note().view()),
-           .sibling = *first};
-  *first = &stack;
-  if (!frames_.is_pythons() || *caller.call == 0) {
-    stack.site = index_of(frames_, caller.call, !region.empty());
-  }
-  return &stack;
-}
-
 SiteIndex CallSites::python_site(const Caller& caller, std::uint64_t frames) {
-  if (python_sites_.size() == kMaxStacks) python_sites_.clear();
+  if (python_sites_.size() == kMostPythonStacks) python_sites_.clear();
   SiteIndex* const site = python_sites_.insert(mixed(python_stack_hash(kInnerFrames), frames));
   if (site != nullptr && *site == 0) {
     frames_.unwind(caller.call, {}, caller.stack);
@@ -128,7 +93,7 @@ SiteIndex CallSites::python_site(const Caller& caller, std::uint64_t frames) {
 }
 
 OpIndex CallSites::find(const Caller& caller, std::string_view region) {
-  const Stack* stack = stack_of(caller, region);
+  const KnownStacks::Stack* stack = stack_of(caller, region);
   if (stack != nullptr && stack->site != 0) return advance(caller, stack->site, stack->fingerprint);
   return advance(caller, python_site(caller, stack != nullptr ? stack->frames : 0), {});
 }
@@ -172,9 +137,7 @@ void CallSites::restart() {
   forget_stacks();
   take(&start_);
   depth_ = region_ = 0;
-  const std::span<const char> own = own_stack();
-  own_stack_end_ = reinterpret_cast<std::uintptr_t>(own.data()) + own.size();
-  own_stack_bytes_ = std::min(own.size(), kMostOwnStackBytes);
+  stacks_.set_own_stack(own_stack());
 }
 
 }  // namespace lastin::mpi
