@@ -85,7 +85,7 @@ It failed four entries. Two were the product's: [dense delays](bugs/dense-delays
 Three cores' worth of time was stolen for minutes, and that did not follow the gate's own load: 2.8 cores with 19 busy, and none with 31.
 
 **The witness of `test_c[openmpi-threads]`** had failed 8 of 10 runs in such a spell, for 0.4.0 too. It did not see a second thread's start, and dropped its losses if it ended before it was joined, though by then it had held up other ranks' threads.
-The kept run shows that: rank 1's thread began 3.5 ms late, the other ranks waited as long, and the witness gave rank 1 0.4 ms. It now notes the start, and each call in which the thread lost its core without sleeping.
+The kept run shows that: rank 1's thread began 3.5 ms late, the other ranks waited as long, and the witness gave rank 1 0.4 ms. It now notes the start, and the time in each call for which the thread was kept from its core. A first version dropped a whole call if it also slept, and the model that checked it found a false failure in five runs.
 That trial is then a miss and no wrong answer, and [the product was mended too](bugs/sleep-is-taken-for-a-join.md). The limits are unchanged, and the test catches `delay-beside-a-thread-is-a-neighbours.patch`.
 
 **A cut that took five seconds to make.** The schedules cut one sender after another, with a shell and a process for each. In `lost_root` the run timed out 4.3 s after the first was cut, and the last was cut 0.9 s later.

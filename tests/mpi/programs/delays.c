@@ -215,7 +215,8 @@ enum { kChats = 20 };
 
 /* What the second thread of a step lost. */
 struct Chatter {
-  long long began_ns;
+  long long asked_ns; /* When it was to be made. */
+  struct Loss start;
   struct Loss calls[kChats];
   int slept[kChats];
 };
@@ -223,7 +224,7 @@ struct Chatter {
 static void* chatter(void* witness) {
   struct Chatter* const seen = witness;
   struct Clocks from = read_clocks();
-  seen->began_ns = from.wall_ns;
+  seen->start = off_core((struct Clocks){0, seen->asked_ns, from.sleeps}, from, 0);
   double out = rank, in;
   for (int i = 0; i < kChats; ++i) {
     MPI_Sendrecv(&out, 1, MPI_DOUBLE, (rank + 1) % size, 9, &in, 1, MPI_DOUBLE,
@@ -238,11 +239,13 @@ static void* chatter(void* witness) {
 
 /* A late start or a lost core holds up other ranks' threads, whenever this one is joined. A sleep
  * in a call is only a wait for those, unless it has outlasted the main thread's work. */
-static void note_losses(const struct Chatter* seen, long long made_ns, long long joining_ns) {
-  note_loss((struct Loss){made_ns, seen->began_ns, seen->began_ns - made_ns, 0, 0});
+static void note_losses(const struct Chatter* seen, long long joining_ns) {
+  note_loss(seen->start);
   const int was_awaited = seen->calls[kChats - 1].to_ns > joining_ns;
   for (int i = 0; i < kChats; ++i) {
-    if (was_awaited || !seen->slept[i]) note_loss(seen->calls[i]);
+    struct Loss loss = seen->calls[i];
+    if (seen->slept[i] && !was_awaited) loss.lost_ns = loss.queued_ns;
+    note_loss(loss);
   }
 }
 
@@ -259,16 +262,15 @@ static void threads(void) {
   pthread_attr_init(&placed);
   pthread_attr_setaffinity_np(&placed, sizeof core, &core);
   pthread_t thread;
-  struct Chatter seen;
+  struct Chatter seen = {.asked_ns = now_ns()};
   pthread_create(&thread, &placed, chatter, &seen);
   pthread_attr_destroy(&placed);
   end_lap_of(0, 0);
-  const long long made_ns = lap_start.wall_ns;
   blocking();
   const long long joining_ns = end_lap();
   pthread_join(thread, NULL);
   end_lap_of(0, 0);
-  note_losses(&seen, made_ns, joining_ns);
+  note_losses(&seen, joining_ns);
 }
 
 static void regions(void) {

@@ -25,6 +25,7 @@ struct Loss {
   long long from_ns, to_ns, lost_ns;
   int on_purpose;
   long long stolen_ns;
+  long long queued_ns; /* Of a long loss, the part in the run queue. */
 };
 
 static struct Clocks lap_start;
@@ -53,9 +54,11 @@ static long long newly_queued_ns(void) {
 /* `nap_ns` is the length of the one sleep that the thread asked for, or 0. */
 static struct Loss off_core(struct Clocks from, struct Clocks to, long long nap_ns) {
   const long long lost_ns = to.wall_ns - from.wall_ns - (to.cpu_ns - from.cpu_ns) - nap_ns;
-  long long stolen_ns = lost_ns < kLeastStolenNs ? 0 : lost_ns - newly_queued_ns();
+  const long long queued_ns = lost_ns < kLeastStolenNs ? 0 : newly_queued_ns();
+  long long stolen_ns = lost_ns < kLeastStolenNs ? 0 : lost_ns - queued_ns;
   if (stolen_ns < 0 || to.sleeps - from.sleeps > (nap_ns > 0)) stolen_ns = 0;
-  return (struct Loss){from.wall_ns, to.wall_ns, lost_ns, 0, stolen_ns};
+  return (struct Loss){
+      from.wall_ns, to.wall_ns, lost_ns, 0, stolen_ns, queued_ns < lost_ns ? queued_ns : lost_ns};
 }
 
 static void note_loss(struct Loss loss) {
