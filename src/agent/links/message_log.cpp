@@ -7,7 +7,6 @@ namespace lastin::agent {
 namespace {
 
 using timeline::Action;
-using timeline::Entry;
 
 constexpr std::uint64_t kMostScanned = 8'192;
 // Both ways with each neighbour of a cube.
@@ -15,7 +14,7 @@ constexpr std::size_t kMostMessagesOfACall = 64;
 constexpr std::uint64_t kEarlierSends = 8;
 constexpr std::uint64_t kAlwaysEagerBytes = 4'096;
 
-bool posts(const Entry& entry, Action action) {
+bool posts(const MaybeEntry& entry, Action action) {
   return entry.awaited == 0 && entry.post().action == action;
 }
 
@@ -28,15 +27,15 @@ bool is_other_end_of(const AwaitedMessage& message, const timeline::Post& post) 
 
 void MessageLog::scan_back(std::uint64_t position, auto visit) const {
   for (std::uint64_t left = std::min(position, kMostScanned); left > 0; --left) {
-    const std::optional<Entry> entry = lane_.at(--position);
-    if (!entry || !visit(*entry, position)) return;
+    const MaybeEntry entry = lane_.at(--position);
+    if (!entry || !visit(entry, position)) return;
   }
 }
 
 void MessageLog::scan_on(std::uint64_t position, auto visit) const {
   for (std::uint64_t left = kMostScanned; left > 0; --left, ++position) {
-    const std::optional<Entry> entry = lane_.at(position);
-    if (!entry || !visit(*entry, position)) return;
+    const MaybeEntry entry = lane_.at(position);
+    if (!entry || !visit(entry, position)) return;
   }
 }
 
@@ -52,7 +51,7 @@ timeline::Spread MessageLog::spread_at(std::uint64_t position) const {
 
 bool MessageLog::is_in_call(std::uint64_t position,
                             std::initializer_list<std::string_view> prefixes) const {
-  const std::optional<Entry> first = lane_.at(lane_.opening_of(position));
+  const MaybeEntry first = lane_.at(lane_.opening_of(position));
   const OpKind* const kind = first ? rank_.known_kind(first->op) : nullptr;
   if (kind == nullptr || kind->to == nullptr) return false;
   return std::ranges::any_of(prefixes,
@@ -62,7 +61,7 @@ bool MessageLog::is_in_call(std::uint64_t position,
 std::optional<Load> MessageLog::load_at(std::uint64_t position) const {
   Load load;
   bool known = true;
-  const auto add = [&](const Entry& entry, std::uint64_t at) {
+  const auto add = [&](const MaybeEntry& entry, std::uint64_t at) {
     if (posts(entry, Action::receive) || posts(entry, Action::send)) {
       ++load.posts;
       load.spread = std::max(load.spread, spread_at(at));
@@ -77,7 +76,7 @@ std::optional<Load> MessageLog::load_at(std::uint64_t position) const {
   bool together = true;
   std::uint64_t earlier_sends = 0;
   std::uint64_t earlier_calls = 0;
-  scan_back(position, [&](const Entry& entry, std::uint64_t at) {
+  scan_back(position, [&](const MaybeEntry& entry, std::uint64_t at) {
     together = together && add(entry, at);
     if (together) return true;
     if (posts(entry, Action::send)) {
@@ -93,13 +92,13 @@ std::optional<Load> MessageLog::load_at(std::uint64_t position) const {
 std::optional<NearEnd> MessageLog::call_at(std::uint64_t position) const {
   std::vector<timeline::Post> awaited;
   std::optional<std::uint64_t> end;
-  scan_on(position + 1, [&](const Entry& entry, std::uint64_t at) {
+  scan_on(position + 1, [&](const MaybeEntry& entry, std::uint64_t at) {
     if (entry.awaited != 0) awaited.push_back(entry.post());
     if (entry.post().action == Action::leave) end = at;
     return entry.op == 0 && !end && awaited.size() <= kMostMessagesOfACall;
   });
-  const std::optional<Entry> first = lane_.at(position);
-  const std::optional<Entry> last = end ? lane_.at(*end) : std::nullopt;
+  const MaybeEntry first = lane_.at(position);
+  const MaybeEntry last = end ? lane_.at(*end) : MaybeEntry();
   if (!first || !last || awaited.empty() || last->ticks < first->ticks) return std::nullopt;
   const RunTime from = clock_.at(first->ticks);
   const RunTime to = clock_.at(last->ticks);
@@ -116,7 +115,7 @@ std::optional<NearEnd> MessageLog::call_at(std::uint64_t position) const {
   // Its requests may have been posted at several places.
   bool known = true;
   bool counted = false;
-  scan_back(*end, [&](const Entry& entry, std::uint64_t at) {
+  scan_back(*end, [&](const MaybeEntry& entry, std::uint64_t at) {
     if (entry.post().action == Action::leave) counted = false;
     if (entry.awaited != 0 || std::erase(awaited, entry.post()) == 0) return true;
     call.spread = std::max(call.spread, spread_at(at));
@@ -144,7 +143,7 @@ std::vector<NearEnd> MessageLog::calls_around(std::uint64_t site, std::uint64_t 
   std::size_t wanted = each_way;
   // A brief call does not say what it waited for.
   std::size_t tries_left = 0;
-  const auto take = [&](const Entry& entry, std::uint64_t at) {
+  const auto take = [&](const MaybeEntry& entry, std::uint64_t at) {
     const OpKind* const kind = rank_.known_kind(static_cast<timeline::OpIndex>(entry.op));
     if (entry.op == 0 || kind == nullptr || kind->site != site) return true;
     if (std::optional<NearEnd> call = call_at(at)) calls.push_back(*std::move(call));
@@ -163,7 +162,7 @@ std::optional<FarEnd> MessageLog::far_end(const AwaitedMessage& message, Nanos e
   // A post that seems to come just after the wait may have ended it, unless one lies inside it.
   std::optional<std::uint64_t> post;
   FarEnd end{.error_ns = error_ns, .done = message.to};
-  scan_back(position_at(message.to + error_ns), [&](const Entry& entry, std::uint64_t at) {
+  scan_back(position_at(message.to + error_ns), [&](const MaybeEntry& entry, std::uint64_t at) {
     const RunTime time = clock_.at(entry.ticks);
     if (post && time < message.from) return false;
     if (entry.awaited != 0 || !is_other_end_of(message, entry.post())) return true;
@@ -180,7 +179,7 @@ std::optional<FarEnd> MessageLog::far_end(const AwaitedMessage& message, Nanos e
   const RunTime ready = std::clamp(end.posted, message.from, message.to);
   RunTime previous = end.posted;
   bool has_waited = false;
-  scan_on(*post + 1, [&](const Entry& entry, std::uint64_t /*position*/) {
+  scan_on(*post + 1, [&](const MaybeEntry& entry, std::uint64_t /*position*/) {
     const RunTime time = clock_.at(entry.ticks);
     if (entry.op != 0 && (!has_waited || time <= message.to + kLeastLinkDelayNs / 4))
       end.away_ns += std::max<Nanos>(std::min(time, message.to) - std::max(previous, ready), 0);
@@ -206,7 +205,7 @@ std::uint64_t MessageLog::largest_collective_bytes(RunTime from, RunTime to) con
   std::uint64_t largest = 0;
   std::vector<timeline::Post> ended;
   const std::uint64_t from_ticks = clock_.ticks_at(from);
-  scan_back(position_at(to), [&](const Entry& entry, std::uint64_t at) {
+  scan_back(position_at(to), [&](const MaybeEntry& entry, std::uint64_t at) {
     if (entry.post().action != Action::collective) return true;
     // The call that starts one may have waited too.
     const bool starts =
@@ -225,7 +224,7 @@ std::uint64_t MessageLog::largest_bytes(RunTime from, RunTime to,
                                         const Placement& placement) const {
   std::uint64_t largest = largest_collective_bytes(from, to);
   const std::uint64_t from_ticks = clock_.ticks_at(from);
-  scan_back(position_at(to), [&](const Entry& entry, std::uint64_t at) {
+  scan_back(position_at(to), [&](const MaybeEntry& entry, std::uint64_t at) {
     const std::uint32_t peer = timeline::peer_of(entry.key);
     if (posts(entry, Action::send) && peer < placement.ranks() && !placement.is_local(NodeId{peer}))
       largest = std::max(largest, bytes_at(at).value_or(0));
