@@ -57,7 +57,7 @@ def test_walks_over_exchanges(tmp_path):
     walks = "--toggle-collect=lastin::agent::Walker::run()"
     subprocess.run([*callgrind(tmp_path / "counts", walks), BUILD / "bin" / "agent_test",
                     "--gtest_filter=WalkCost.OfOneHost"], check=True)
-    assert 300 < all_instructions(tmp_path / "counts") / (100 * 110) < 9_000
+    assert 300 < all_instructions(tmp_path / "counts") / (100 * 110) < 6_500
 
 
 def test_the_agent_of_a_solver(tmp_path):
