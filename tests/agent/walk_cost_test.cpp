@@ -2,6 +2,7 @@
 // core, and so stalls the job. tests/e2e/test_mpi_cost.py counts a walk's instructions.
 #include <set>
 
+#include "agent/walk/crossing_rule.h"
 #include "mpi_sim/halo_grid.h"
 #include "mpi_sim/sound_job.h"
 
@@ -101,6 +102,19 @@ TEST(WalkCost, LeavesNoRankUnchargedThatIsAlwaysALittleSlow) {
     return record.cause && record.cause->node == NodeId{kSlow} && record.cause->charged_to_node();
   };
   EXPECT_GT(std::ranges::count_if(std::span(job.records()).last(60), charges_it), 56);
+}
+
+TEST(WalkCost, OfASearchEndsUnlessMostPathsHaveASlowRank) {
+  const auto searches_on = [](Nanos generation_ns, int found_one_in) {
+    agent::SlowRankSearch search;
+    agent::RunTime now;
+    for (int walk = 0; now.ns < 4 * kSecond; ++walk, now = now + generation_ns)
+      search.on_walked(now, generation_ns, walk % found_one_in == 0 ? generation_ns / 20 : 0);
+    return search.rule_for(now).searches();
+  };
+  EXPECT_FALSE(searches_on(25 * kMilli, 8));
+  EXPECT_TRUE(searches_on(25 * kMilli, 1));
+  EXPECT_TRUE(searches_on(2 * kSecond, 1));
 }
 
 TEST(WalkCost, OfASurveyDoesNotGrowWithHosts) {

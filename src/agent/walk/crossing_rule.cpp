@@ -11,6 +11,10 @@ constexpr std::uint32_t kCrossingsInASearch = 6;
 // Walks that are made together share their rounds, so all of one burst search.
 constexpr Nanos kBetweenSearchesNs = 8 * kBurstPeriodNs;
 constexpr Nanos kSlowRankOneIn = 64;
+// On a real machine one path in ten or twenty has such a rank, and each time another. So the walks
+// that find one must outnumber those that do not by so many, or by so much of the run.
+constexpr Nanos kEnoughFoundWalks = 3;
+constexpr Nanos kEnoughFoundNs = 75 * kMilli;
 // Waits that take less than this part of the time never add up. More is imbalance, and not noise.
 constexpr Nanos kNoiseOneIn = 16;
 // Waiting matters from this part of its generation, or of the loss that has no cause yet.
@@ -60,7 +64,10 @@ CrossingRule SlowRankSearch::rule_for(RunTime triggered) const {
 }
 
 void SlowRankSearch::on_walked(RunTime triggered, Nanos generation_ns, Nanos recurring_ns) {
-  if (kSlowRankOneIn * recurring_ns > generation_ns)
+  const bool found = kSlowRankOneIn * recurring_ns > generation_ns;
+  const Nanos weight_ns = std::max(generation_ns, kEnoughFoundNs / kEnoughFoundWalks);
+  lead_ns_ = std::clamp<Nanos>(lead_ns_ + (found ? weight_ns : -weight_ns), 0, 2 * kEnoughFoundNs);
+  if (found && lead_ns_ >= kEnoughFoundNs)
     found_until_ = std::max(found_until_, triggered + kBetweenSearchesNs);
 }
 

@@ -44,7 +44,7 @@ class CrossingRule {
 
 // A rank that is always a little slow makes others wait no more than noise does. It is mostly next
 // to the last to arrive. For one that is not, a root's walks look further now and then, and for as
-// long as they find one.
+// long as most find one.
 class SlowRankSearch {
  public:
   [[nodiscard]] CrossingRule rule_for(RunTime triggered) const;
@@ -53,6 +53,7 @@ class SlowRankSearch {
 
  private:
   RunTime found_until_;
+  Nanos lead_ns_ = 0;  // Of the latest generations that had one, over those that had none.
 };
 
 }  // namespace lastin::agent
