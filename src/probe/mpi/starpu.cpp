@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "base/link_kind.h"
+#include "probe/mpi/block_pool.h"
 #include "probe/mpi/models.h"
 #include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/task_steps.h"
@@ -70,6 +71,7 @@ std::array<std::size_t, kHooks> hook_fields{};
 pthread_mutex_t sends_mutex = PTHREAD_MUTEX_INITIALIZER;
 constinit FlatMap<Task*> unready_sends;  // By data.
 constinit thread_local Submission* submission [[gnu::tls_model("initial-exec")]] = nullptr;
+constinit thread_local BlockPool<Task> task_pool [[gnu::tls_model("initial-exec")]];
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 // A function's name, as the timeline has it and as the library does.
@@ -125,7 +127,7 @@ Hook last_hook(const Task& task) {
 // The task has the program's hook again before that runs, since it may submit the task anew.
 void pass_on(Task* task, Hook hook) {
   const Callback programs = hook_of(*task, hook) = task->programs[hook];
-  if (hook == last_hook(*task)) std::free(task);
+  if (hook == last_hook(*task)) BlockPool<Task>::end(task);
   if (programs.function != nullptr) programs.function(programs.argument);
 }
 
@@ -188,7 +190,7 @@ Task* watch_task(Word* fields) {
       (codelet->where == Codelet::kNowhere || where == Codelet::kNowhere || codelet->parallel != 0))
     codelet = nullptr;
   if (codelet == nullptr && submission == nullptr && !Call::waiter()) return nullptr;
-  auto* const task = static_cast<Task*>(std::malloc(sizeof(Task)));
+  Task* const task = task_pool.make();
   if (task == nullptr) return nullptr;
   *task = {.fields = fields, .codelet = codelet};
   if (codelet != nullptr) {
@@ -214,7 +216,7 @@ void forget(Task* task) {
   for (std::size_t hook = 0; hook <= last_hook(*task); ++hook)
     hook_of(*task, Hook{hook}) = task->programs[hook];
   tasks::leave_iteration(task->iteration);
-  std::free(task);
+  BlockPool<Task>::end(task);
 }
 
 // All these functions take up to eight integers and pointers.
