@@ -325,6 +325,17 @@ TEST_F(TaskWalk, ASeldomTaskIsNamedThoughItsGenerationMayBeJitter) {
               ElementsAre(testing::FieldsAre(CauseKind::op, 1, "task output", testing::Ge(18))));
 }
 
+TEST_F(TaskWalk, ASeldomTaskIsNamedThoughItHasAUsualTime) {
+  int steps = 0;
+  const auto step = [&] {
+    if (++steps % 10 == 1) one.task(kWorker, "output", one.submit(began_ + kMicro), kDelayNs);
+    return chain_step({});
+  };
+  for (int round = 0; round < 3; ++round) settle(step);
+  EXPECT_THAT(walk(step(), true),
+              ElementsAre(testing::FieldsAre(CauseKind::op, 1, "task output", testing::Ge(18))));
+}
+
 TEST_F(TaskWalk, AStallNamesTheTaskThatIsStuck) {
   settle_chain();
   const Nanos began = one.begin(kWorker, "consume", one.submit(began_ + kMicro));
