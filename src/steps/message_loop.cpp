@@ -23,6 +23,8 @@ std::uint64_t message_loop_turns(const PathShares& shares, double least_turns) {
   for (const PathShare& share : shares.all()) {
     if (share.kind != PathKind::op) continue;
     work_ns += share.path_ns;
+    // A step has many tasks of one name, one for each tile.
+    if (share.op.name().starts_with(kTaskPrefix)) continue;
     if (share.runs >= least_turns) loop_ns += share.path_ns;
     if (share.runs >= least_turns && share.path_ns > longest.path_ns) longest = share;
   }

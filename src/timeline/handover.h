@@ -17,7 +17,7 @@ namespace lastin::timeline {
 inline constexpr std::string_view kBetweenTasks = "runtime: end of a task";
 inline constexpr std::string_view kCalledByTask = "runtime: call from a task";
 // That of the wait before a task.
-inline constexpr std::string_view kScheduling = "runtime: wait for a worker";
+inline constexpr std::string_view kScheduling = "runtime: scheduling";
 // That of an absence of the thread that carries transfers, which began at the handover's place.
 inline constexpr std::string_view kCarrierAway = "runtime: stalled communication thread";
 

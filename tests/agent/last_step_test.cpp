@@ -90,6 +90,12 @@ TEST_F(LastStep, AloneHasADoubtIfNoCallTellsItFromOutput) {
   EXPECT_NE(step(30).call.source(), "");
 }
 
+TEST_F(LastStep, HoldsNoLoopOfMessagesForHavingManyTasksOfOneName) {
+  Record record{.duration_ns = 20 * kMilli, .chains = {{}}};
+  record.chains[0].links.assign(20, {NodeId{1}, Label("task tile"), OpId{}, kMilli});
+  EXPECT_EQ(message_loop_turns(record, 8), 0U);
+}
+
 TEST_F(LastStep, HoldsNoLoopOfMessagesIfThatHasAnotherCommunicatorsSums) {
   Record record{.duration_ns = 20 * kMilli, .chains = {{}}};
   record.chains[0].links.assign(20, {NodeId{1}, Label("iteration"), OpId{}, kMilli});
