@@ -58,7 +58,8 @@ def main() -> None:
                 env={**os.environ, **starpu.SETTINGS, "STARPU_HOME": temporary}).stdout
 
         mpirun = [*jobs.OPENMPI.launcher(), "-n"]
-        prefixes = {"alone ": [], "lastin": [str(BUILD / "bin" / "lastin"), "mpi", "--"]}
+        lastin = [str(BUILD / "bin" / "lastin"), "mpi", "--"]
+        prefixes: dict[str, list[str]] = {"alone ": [], "lastin": lastin}
         for _ in range(options.pairs):
             for name, prefix in prefixes.items():
                 run(*prefix, *mpirun, 2, ring, "barrier", options.steps, UNIT_US, 0, "spin")

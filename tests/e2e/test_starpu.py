@@ -31,11 +31,11 @@ def ring(home):
     return starpu.build(OPENMPI, PROGRAMS / "starpu_ring.c", home)
 
 
-@pytest.mark.parametrize("mode, barrier, workers, transport", [
-    ("barrier", "world", 40, "auto"), ("acquire", "acquire", 3, "udp"),
-    ("iteration", "iteration", 3, "auto")])
-def test_no_task_is_blamed_wrongly(lastin, ring, monkeypatch, mode, barrier, workers, transport):
-    monkeypatch.setenv("STARPU_NCPU", str(workers))
+@pytest.mark.parametrize("mode, barrier, threads, transport", [
+    ("barrier", "world", 256, "auto"), ("acquire", "acquire", 0, "udp"),
+    ("iteration", "iteration", 0, "auto")])
+def test_no_task_is_blamed_wrongly(lastin, ring, monkeypatch, mode, barrier, threads, transport):
+    monkeypatch.setenv("BYSTANDERS", str(threads))
     done = lastin.run("mpi", "--transport", transport, "--",
                       *mpirun(OPENMPI, 2, ring, mode, STEPS, UNIT_US, DELAY_UNITS))
     assert counts(lastin)[barrier] >= STEPS

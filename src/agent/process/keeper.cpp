@@ -128,7 +128,8 @@ Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, RedoFile&
       self_{ranks.front().hello.rank},
       policy_(self_) {
   std::signal(SIGCHLD, SIG_DFL);
-  for (const AttachedRank& rank : ranks) madvise(rank.segment, sizeof *rank.segment, MADV_DOFORK);
+  for (const AttachedRank& rank : ranks)
+    madvise(rank.segment, timeline::Segment::bytes_with(rank.lanes), MADV_DOFORK);
   std::tie(from_agent_, to_keeper_) = make_pipe(O_NONBLOCK);
 }
 

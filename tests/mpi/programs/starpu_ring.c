@@ -6,7 +6,8 @@
 //            -> archive, which nothing reads
 //
 // starpu_ring MODE STEPS UNIT_US DELAY_UNITS [spin]. A step takes about 13 units, and a decoy 9,
-// which has slack. STARPU_NCPU overrides the workers. MODE says how a step ends:
+// which has slack. STARPU_NCPU overrides the workers, and BYSTANDERS adds threads. MODE says how a
+// step ends:
 //
 //   barrier    starpu_mpi_wait_for_all and starpu_mpi_barrier
 //   allreduce  starpu_data_acquire and the program's own MPI_Allreduce
@@ -159,6 +160,21 @@ static void end_step(const char* mode, int step, starpu_data_handle_t (*h)[kHand
   }
 }
 
+static pthread_barrier_t bystanders_came;
+static void* stand_by(void* unused) {
+  starpu_task_wait_for_all();
+  pthread_barrier_wait(&bystanders_came);
+  pause();
+  return unused;
+}
+// Debian's StarPU has four workers at most. These threads come before them, as more workers would.
+static void start_bystanders(unsigned count) {
+  starpu_task_wait_for_all();
+  pthread_barrier_init(&bystanders_came, NULL, count + 1);
+  for (pthread_t thread = 0; count > 0; --count) pthread_create(&thread, NULL, stand_by, NULL);
+  pthread_barrier_wait(&bystanders_came);
+}
+
 int main(int argc, char** argv) {
   const char* const mode = argv[1];
   const int steps = (int)strtol(argv[2], NULL, 10);
@@ -179,6 +195,8 @@ int main(int argc, char** argv) {
   starpu_mpi_comm_rank(MPI_COMM_WORLD, &me);
   starpu_mpi_comm_size(MPI_COMM_WORLD, &ranks);
   if (strcmp(mode, "stuck") == 0 && me == ranks - 1) stuck_step = steps - 1;
+  const char* const bystanders = getenv("BYSTANDERS");
+  if (bystanders != NULL) start_bystanders((unsigned)strtol(bystanders, NULL, 10));
   char name[32];
   snprintf(name, sizeof name, "witness.%d", me);
   witness = fopen(name, "w");
