@@ -28,9 +28,20 @@ std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stret
 std::vector<OpRun> own_runs_like(const OpRun& run, RunTime until, Likeness like, std::size_t most) {
   const OpKind* const kind = run.rank->op(run.work->op).kind;
   const auto is_alike = [&](timeline::OpIndex op) { return run.rank->known_kind(op) == kind; };
-  const std::span<const Stretch> kept =
-      run.history().kept_times(run.work->from - kComparedWithinNs, until, kMostRoutine, is_alike);
-  return runs_like(run, *run.rank, kept, like, most);
+  const auto latest_since = [&](RunTime since) {
+    const auto kept = run.history().kept_times(since, until, kMostRoutine, is_alike);
+    return runs_like(run, *run.rank, kept, like, most);
+  };
+  // Each stretch in the window is copied, and the few that are wanted are mostly the latest.
+  const std::uint64_t runs = run.rank->reader().segment().ops[run.work->op].runs.load();
+  const auto period_ns = static_cast<Nanos>(std::max<Nanos>(until.ns, 0) / (runs | 1));
+  const RunTime earliest = run.work->from - kComparedWithinNs;
+  const RunTime lately = until - std::min(period_ns, kComparedWithinNs) *
+                                     static_cast<Nanos>(2 * std::min(most, kMostRoutine) + 2);
+  if (lately > earliest) {
+    if (std::vector<OpRun> found = latest_since(lately); found.size() == most) return found;
+  }
+  return latest_since(earliest);
 }
 
 std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Likeness like) {

@@ -65,10 +65,10 @@ Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typi
   const std::uint64_t to = clock.ticks_at(work.to);
   const timeline::Watched& watched = rank.reader().segment().watched;
   for (const SampleRing* ring : {&watched.samples, &watched.on_time}) {
-    ring->each([&](std::uint64_t position, const Sample& sample) {
+    SampleTimes& times = rank.sample_times(ring == &watched.on_time);
+    times.each_between(*ring, from, to, [&](std::uint64_t position, const Sample& sample) {
       const Sample::Header header = sample.header;
-      if (header.lane != lane || header.ticks <= from || header.ticks >= to) return;
-      if (header.in_call != is_call) return;
+      if (header.lane != lane || header.in_call != is_call) return;
       const auto is_copy = [&](const Taken& one) { return one.header.ticks == header.ticks; };
       if (ring == &watched.on_time && std::ranges::any_of(taken_, is_copy)) return;
       // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show

@@ -1,0 +1,37 @@
+# Cheaper walks
+
+Models measured this, on a virtual machine whose other cores were busy with builds. [walks-between-hosts.md](walks-between-hosts.md) has the earlier changes.
+
+## The problem
+
+At 40 sums a second every generation is walked. With 8 ranks of `bench/mpi/halos.c`, `perf` put 71% of the agent's samples in walks, which was 5 us for each exchange.
+Counts of instructions in the simulator had hidden the three largest causes.
+
+| Found | How |
+| --- | --- |
+| Half of a walk was surveys of runs that were 20 to 100 us late. There were ten in a walk, of six peers each, and nearly all found the timer's tick. | A log of each survey |
+| Reading an entry took 50 ns, with its line in the cache. `std::optional` of a struct with bit-fields was put together on the stack, and each load waited for narrower stores. | `perf annotate` |
+| The search for a slow rank never ended. One path in 15 charges several runs of one rank by chance, and one in 2.5 s kept it going. So every walk had six free crossings, and followed every wait on its host. | A log of each walk |
+
+## Each change
+
+Samples at 20 kHz in 10 s, one run each. The machine's noise decides how much there is to survey, so those rows vary by half from run to run.
+
+| Change | Part | Before | After |
+| --- | --- | --- | --- |
+| Two neighbours settle a tick, if the run follows no other late ones (`interrupts.cpp`) | Judging work | 1,945 | 490 to 790 |
+| A wait's peers are fetched together, and a search needs most paths to find a slow rank | Following waits | 714 | 330 to 420 |
+| One loop over usual stretches, with their shares summed by op (`pass_usual_stretches`) | The rest of a walk | 1,080 | 1,100 to 1,180 |
+| Entries as plain fields (`MaybeEntry`) | The same | 1,100 to 1,180 | 390 |
+| All | The agent's process | 5,242 | 2,340 |
+
+**The loop alone gained nothing,** though it ran far fewer instructions. `WalkCost.OfOneHost` went from 8,200 instructions for an exchange to 5,800, while the real walk became three times as quick.
+
+Two neighbours that were late by chance hide one run's excess of under 100 us. By itself that was never charged to a rank. A rank that is late in run after run is still surveyed.
+
+## Long ops, and ops that sleep
+
+| Found | Change |
+| --- | --- |
+| With ops of 2.5 ms, an eighth of a walk went to reading the headers of a rank's 128 stack samples, each in a page of its own, for every run on the path. | Their times are remembered (`sample_times.h`). |
+| For three earlier runs of an op that sleeps, up to 512 routine stretches and a minute's notable ones were copied, and held until the next turn. Under ThreadSanitizer, with `restarts.c`, that and the like search for an op's usual time were 15% of the agents' samples. | A few of the op's periods are searched first. The result is the same. |
