@@ -3,7 +3,6 @@
 #include "job/membership.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/socket.h>
 
 #include <cstdio>
@@ -12,6 +11,7 @@
 #include "job/environment.h"
 #include "job/job_collectors.h"
 #include "job/job_holds.h"
+#include "job/launchers_cores.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
@@ -72,19 +72,13 @@ RunSettings job_settings(const Rank& rank) {
 // Meanwhile, children may run wherever this thread or its launcher may, so that no one rank pays.
 class WiderCores {
  public:
-  WiderCores() {
-    cpu_set_t either{};
-    sched_getaffinity(0, sizeof own_, &own_);
-    sched_getaffinity(getppid(), sizeof either, &either);
-    CPU_OR(&either, &either, &own_);
-    sched_setaffinity(0, sizeof either, &either);
-  }
-  ~WiderCores() { sched_setaffinity(0, sizeof own_, &own_); }
+  WiderCores() { launchers_cores().take(); }
+  ~WiderCores() { own_.take(); }
   WiderCores(const WiderCores&) = delete;
   WiderCores& operator=(const WiderCores&) = delete;
 
  private:
-  cpu_set_t own_{};
+  Cores own_ = Cores::of(0);
 };
 
 Membership join_job(const Rank& rank) {

@@ -20,7 +20,6 @@
 //                                   <- kServing once all have, or else kGivenUp
 #pragma once
 
-#include <sched.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -29,6 +28,7 @@
 #include <span>
 #include <string_view>
 
+#include "os/cores.h"
 #include "timeline/format.h"
 
 namespace lastin::timeline {
@@ -57,7 +57,7 @@ struct Hello {
   std::uint32_t ranks = 0;
   std::uint32_t one_machine = 0;  // All ranks of the job share a loopback interface.
   std::uint64_t returning = 0;    // How many do, if its helpers were killed.
-  cpu_set_t cores{};              // Its own, and its launcher's.
+  Cores cores;                    // Its own, and its launcher's.
 };
 
 struct Welcome {

@@ -391,6 +391,21 @@ def test_what_outruns_the_agent_is_dropped_with_that_reason(lastin, edges):
     assert lastin.json("why", "world", count - 1)[0]["state"] == "saved"
 
 
+def test_an_agent_may_use_the_jobs_idle_cores_behind_scripts(lastin, edges):
+    """Two scripts, bound as the ranks are, stand between each and its launcher."""
+    job_cores = sorted(os.sched_getaffinity(0))[:2]
+    if len(job_cores) < 2:
+        pytest.skip("it needs two cores")
+    script = "sh", "-c", '"$@"; exit', "-"
+    job = lastin.spawn("taskset", "-c", "{},{}".format(*job_cores), LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 2, "taskset", "-c", job_cores[0], *script, *script,
+                               edges(), "hang"))
+    wait_for_saved(lastin, 1)
+    assert agent_of(rank_process(job, 0)).cpu_affinity() == job_cores
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+
+
 def test_a_run_without_a_generation_says_why(lastin, edges):
     done = record(lastin, OPENMPI, 2, edges(), "steps", 0)
     assert done.stderr.count("no generation was recorded") == 1

@@ -172,9 +172,9 @@ Membership prepare(const timeline::Hello& hello) {
 
 // It may run wherever a rank or the launcher may, so the kernel finds an idle core if there is one.
 void take_cores(const std::vector<AttachedRank>& ranks) {
-  cpu_set_t cores{};
-  for (const AttachedRank& rank : ranks) CPU_OR(&cores, &cores, &rank.hello.cores);
-  sched_setaffinity(0, sizeof cores, &cores);
+  Cores cores;
+  for (const AttachedRank& rank : ranks) cores = cores.with(rank.hello.cores);
+  cores.take();
 }
 
 std::vector<NodeId> agents_at(const std::vector<sockaddr_in>& addresses) {
