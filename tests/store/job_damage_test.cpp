@@ -1,5 +1,6 @@
 // Seeded damage to the files of a job that has saved its records.
 #include <gtest/gtest.h>
+#include <sys/inotify.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -109,6 +110,8 @@ class EndedJob {
     return verify(channel, log_, unreachable).copies;
   }
   [[nodiscard]] Progress progress() const { return open_store({store_.dir})->progress(log_); }
+  [[nodiscard]] std::unique_ptr<Reader> reader() const { return open_store({store_.dir}); }
+  [[nodiscard]] const Log& log() const { return log_; }
   [[nodiscard]] const JobFolder& folder() const { return folder_; }
   [[nodiscard]] StoreListing<Run> runs() const { return open_store({store_.dir})->runs(); }
 
@@ -170,6 +173,34 @@ void expect_all_that_is_whole(const EndedJob& job, const std::set<std::uint64_t>
   } else if (job.good_copies() == kReplicas) {
     job.expect_to_read(all);
   }
+}
+
+TEST(JobDamage, AnEndedJobIsLookedAtOnceForAQuestionAndAgainForTheNext) {
+  EndedJob job(0, 3, false);
+  Manifest manifest = job.folder().manifest().value();
+  manifest.run.note = "";
+  job.folder().put(manifest);
+  const auto reader = job.reader();
+  const Fd events(inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(inotify_add_watch(events.get(), job.folder().dir.c_str(), IN_OPEN), 0);
+  const auto opened_any = [&] {
+    std::array<char, 65'536> bytes{};
+    return read(events.get(), bytes.data(), bytes.size()) > 0;
+  };
+  const auto read_all = [&] {
+    for (Generation at{}; at < Generation{EndedJob::kEntries}; ++at)
+      EXPECT_TRUE(reader->entry(job.log(), at));
+    return reader->progress(job.log()).copies;
+  };
+  const Reader::Question first(*reader);
+  EXPECT_EQ(read_all(), kReplicas);
+  EXPECT_TRUE(opened_any());
+  read_all();
+  EXPECT_FALSE(opened_any());
+
+  job.damage(Slot{1}, Harm::removed);
+  const Reader::Question second(*reader);
+  EXPECT_EQ(read_all(), 2U);
 }
 
 TEST(JobDamage, WhatIsWholeAnywhereIsReadBeforeAndAfterARepairAndNothingTurnsPending) {

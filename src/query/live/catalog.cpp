@@ -197,6 +197,7 @@ std::string size_heading(const std::vector<Json>& rows) {
 }  // namespace
 
 Listing<Json> runs(Reader& reader, std::string_view only) {
+  const Reader::Question question(reader);
   Listing<Json> result;
   std::vector<Run> all = reader.runs().at_least(result.doubt);
   if (std::vector<Run> fitting = runs_that_fit(all, only); !fitting.empty()) {

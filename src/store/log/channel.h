@@ -33,11 +33,16 @@ class Channel {
   [[nodiscard]] virtual bool receiving(Slot /*slot*/) { return false; }
   // Returns at the deadline, or as soon as there is an outcome.
   virtual std::vector<Outcome> wait(LocalTime deadline) = 0;
+  // Closes the files that it has kept open for a `question`.
+  virtual void rest() {}
 
   // Kept by polls: since when each collector that owes a reply has given none.
   std::map<Slot, LocalTime> silent_since;
   // And when one last gave up on it, unless it has been of use since.
   std::map<Slot, LocalTime> given_up_at;
+  // Set by a Reader that has a Question open, and else zero. Files that have been looked at under
+  // one number, and that no collector writes, need no second look under it.
+  std::uint64_t question = 0;
 };
 
 inline std::vector<Slot> all_slots(std::size_t count) {

@@ -120,6 +120,17 @@ Catalogue search_catalogue(Channel& channel, RunId run,
   return catalogue_so_far(poll);
 }
 
+bool shows_clean_end(const Catalogue& catalogue, RunId run) {
+  const auto is_closed = [](const Quorum::Copy& copy) {
+    return copy.extent && copy.extent->closing;
+  };
+  const auto facts = catalogue.runs.find(run);
+  return catalogue.doubt.empty() && facts != catalogue.runs.end() && facts->second.note &&
+         std::ranges::all_of(catalogue.logs, [&](const auto& log) {
+           return std::ranges::count_if(log.second.copies(), is_closed) == kReplicas;
+         });
+}
+
 std::set<LogId> find_nameless(Channel& channel) {
   Poll poll(channel, List{.orphans = true}, all_slots(channel.slots()));
   poll.hear_all(kLongWait);

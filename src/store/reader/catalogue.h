@@ -27,6 +27,9 @@ Catalogue search_catalogue(Channel& channel, RunId run,
 // From the replies that a poll of List has so far.
 Catalogue catalogue_so_far(const Poll& poll);
 
+// The run has its note, and each of its logs is closed on all three replicas.
+bool shows_clean_end(const Catalogue& catalogue, RunId run);
+
 // The logs that have entries on some disk, but no name: no collector that answers still has the row
 // of the log, or of its run.
 std::set<LogId> find_nameless(Channel& channel);

@@ -32,6 +32,7 @@ class JobCopy {
   // Without a footprint, a file that looks whole may have been cut short. So may one that looks
   // torn.
   [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_ || torn_; }
+  [[nodiscard]] bool has_additions() const { return !additions_.empty(); }
   [[nodiscard]] bool has_added_entries() const { return has_added_entries_; }
   [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const {
     return damaged_additions_;

@@ -18,6 +18,10 @@ void JobStore::refresh(Slot slot) {
   if (copy(slot).refresh(manifest_)) whole_.reset();
 }
 
+void JobStore::read_manifest() {
+  if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
+}
+
 std::uint64_t JobStore::twins() {
   if (manifest_) return manifest_->twins;
   const auto host = [&](std::size_t slot) { return copies_[slot].host(); };
@@ -100,7 +104,7 @@ bool JobStore::may_have_lost(const JobCopy& one) const {
 }
 
 const JobStore::Whole& JobStore::survey() {
-  if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
+  read_manifest();
   for (const Slot slot : all_slots(kReplicas)) refresh(slot);
   // There may be room by now.
   if (whole_ && std::ranges::all_of(whole_->unsure, &std::string::empty)) return *whole_;
@@ -178,20 +182,47 @@ void JobStore::make_good(const Slice& log) {
   if (!delivers_) copy(*lacking).presume(log.log, log.extent);
 }
 
-Reply JobStore::query(Slot slot, const Request& request) {
+bool JobStore::needs_survey(Slot slot) {
+  return !manifest_ || copy(slot).may_have_lost() || killed_[raw(slot)] ||
+         copy(slot).host().empty();
+}
+
+bool JobStore::has_ended(std::uint64_t question) {
+  if (std::exchange(question_, question) == question || question == 0)
+    return question != 0 && ended_;
+  ended_ = false;
+  read_manifest();
+  if (!manifest_ || !manifest_->run.note || manifest_->run.deleted) return false;
+  note_killed_collectors();
+  for (const Slot slot : all_slots(kReplicas)) refresh(slot);
+  const auto is_at_rest = [](const JobCopy& one) {
+    return one.problem().empty() && one.footprint() &&
+           one.footprint()->life != Footprint::Life::running;
+  };
+  if (!std::ranges::all_of(copies_, is_at_rest)) return false;
+  const auto is_odd = [&](JobCopy& one) { return needs_survey(one.slot()) || one.has_additions(); };
+  if (std::ranges::any_of(copies_, is_odd)) {
+    survey();
+    // What that has added to one slot may change what the others are taken to have lost.
+    if (!std::ranges::all_of(survey().unsure, &std::string::empty)) return false;
+  }
+  return ended_ = std::ranges::all_of(copies_, is_at_rest);
+}
+
+Reply JobStore::query(Slot slot, const Request& request, std::uint64_t question) {
+  const bool ended = has_ended(question);
   // Before the disk, so that a note that the run is over does not come without its last entries.
-  if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
+  if (!ended) read_manifest();
   const bool abandoned = manifest_ && !manifest_->run.note && folder_.is_deserted();
   if (manifest_ && manifest_->run.deleted)
     return {disk_state(slot, true, ""), "", {manifest_->run}};
-  if (abandoned || (manifest_ && manifest_->run.note)) note_killed_collectors();
-  refresh(slot);
-  JobCopy& own = copy(slot);
-  const auto has_additions = [&](Slot one) { return !folder_.additions(one).empty(); };
-  if (!manifest_ || own.may_have_lost() || killed_[raw(slot)] || own.host().empty() ||
-      std::ranges::any_of(all_slots(kReplicas), has_additions)) {
-    survey();
+  if (!ended) {
+    if (abandoned || (manifest_ && manifest_->run.note)) note_killed_collectors();
+    refresh(slot);
+    const auto has_additions = [&](Slot one) { return !folder_.additions(one).empty(); };
+    if (needs_survey(slot) || std::ranges::any_of(all_slots(kReplicas), has_additions)) survey();
   }
+  JobCopy& own = copy(slot);
   const bool lists = std::holds_alternative<List>(request);
   Reply reply = answer(own.archive(), request);
   if (reply.problem.empty() && !own.problem().empty() && !(lists && whole_->ended)) {
@@ -253,6 +284,7 @@ void JobStore::add_facts(const RunFacts& run) {
 }
 
 Reply JobStore::write(Slot slot, const Write& write) {
+  question_ = 0;
   Read extents;
   for (const Parcel& parcel : write.parcels) extents.ranges.push_back({parcel.log.id});
   if (!write.parcels.empty()) {

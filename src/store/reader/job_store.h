@@ -17,8 +17,8 @@ class JobStore {
   // One who `delivers` confirms records to their writer, so it counts only copies that are stored.
   explicit JobStore(JobFolder folder, bool delivers = false);
 
-  // Throws std::system_error if the folder cannot be read.
-  Reply query(Slot slot, const Request& request);
+  // `question` is as in Channel. Throws std::system_error if the folder cannot be read.
+  Reply query(Slot slot, const Request& request, std::uint64_t question = 0);
   // Nobody can know that a collector has ended for good, so its file is left alone: facts go into
   // the manifest, and entries into files of their own. Throws std::runtime_error.
   Reply write(Slot slot, const Write& write);
@@ -45,6 +45,10 @@ class JobStore {
 
  private:
   void refresh(Slot slot);
+  void read_manifest();
+  [[nodiscard]] bool needs_survey(Slot slot);
+  // Looks at all files, once for a question.
+  bool has_ended(std::uint64_t question);
   std::uint64_t twins();
   CollectorState state_of(Slot slot);
   void gather();
@@ -63,6 +67,8 @@ class JobStore {
   // Killed with their job. Their footprints are up to a second old, and a cut there is not seen.
   std::array<bool, kReplicas> killed_{};
   std::optional<Whole> whole_;  // Until any file changes.
+  std::uint64_t question_ = 0;  // The latest, unless it has been written to since,
+  bool ended_ = false;          // and whether its files were whole and at rest then.
 };
 
 }  // namespace lastin

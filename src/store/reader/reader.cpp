@@ -7,6 +7,7 @@
 
 #include "base/places.h"
 #include "store/reader/catalogue.h"
+#include "store/reader/listed_logs.h"
 #include "store/reader/replicas.h"
 #include "store/reader/run_pattern.h"
 #include "store/reader/status.h"
@@ -31,19 +32,78 @@ struct Reader::State {
   std::vector<std::unique_ptr<Channel>> idle;
   std::map<LogId, Generation> final_to;  // Before this, any one replica's word will do.
   std::map<LogId, Nanos> first_silence_ns;
+  std::map<std::string, Run, std::less<>> listed;  // By NAME@ID, of the latest sure listing.
+  std::uint64_t question = 0;                      // The latest,
+  std::size_t open_questions = 0;
+  std::map<RunId, std::shared_ptr<const Catalogue>> ended;  // and some that were read under it,
+  std::size_t ended_logs = 0;                               // with so many logs in all.
+
+  [[nodiscard]] std::uint64_t open_question() const { return open_questions > 0 ? question : 0; }
+
+  void forget_ended() {
+    ended.clear();
+    ended_logs = 0;
+  }
+
+  std::shared_ptr<const Catalogue> recall(RunId run) {
+    const std::lock_guard lock(mutex);
+    const auto known = ended.find(run);
+    return known != ended.end() ? known->second : nullptr;
+  }
+
+  std::shared_ptr<const Catalogue> catalogue_of(Channel& channel, RunId run) {
+    if (auto known = recall(run)) return known;
+    auto read = std::make_shared<const Catalogue>(read_catalogue(channel, run, kGrace));
+    if (channel.question == 0 || !shows_clean_end(*read, run)) return read;
+    const std::lock_guard lock(mutex);
+    if (channel.question != open_question()) return read;
+    if (ended_logs >= kMaxRemembered) forget_ended();
+    ended_logs += read->logs.size() + 1;
+    return ended[run] = std::move(read);
+  }
+
+  void note_listing(const Catalogue& all) {
+    std::map<std::string, Run, std::less<>> runs;
+    if (all.doubt.empty()) {
+      for (Run& run : list_runs(all).whole()) runs.emplace(full_name(run.info), std::move(run));
+    }
+    const std::lock_guard lock(mutex);
+    listed.swap(runs);
+  }
+
+  // With its note and its hosts as they are now. Nothing unless all is well with it.
+  std::optional<Run> find_listed(std::string_view selector) {
+    std::optional<Run> run;
+    if (const std::lock_guard lock(mutex); listed.contains(selector))
+      run = listed.find(selector)->second;
+    if (!run) return std::nullopt;
+    const std::lock_guard place(catalogues);
+    const std::shared_ptr<const Catalogue> own = catalogue_of(*lease(), run->info.id);
+    const auto facts = own->runs.find(run->info.id);
+    if (!own->doubt.empty() || facts == own->runs.end() || facts->second.deleted ||
+        facts->second.info.hosts.empty())
+      return std::nullopt;
+    return Run{facts->second.info, facts->second.note, std::move(run->selector)};
+  }
 
   // A channel, for one thread until the result is destroyed.
-  auto lease() {
+  using Lease = std::unique_ptr<Channel, std::function<void(Channel*)>>;
+  Lease lease() {
     const auto give_back = [this](Channel* channel) {
       const std::lock_guard lock(mutex);
+      if (open_questions == 0) channel->rest();
       idle.emplace_back(channel);
     };
-    std::unique_ptr<Channel, decltype(give_back)> leased(nullptr, give_back);
-    if (const std::lock_guard lock(mutex); !idle.empty()) {
+    Lease leased(nullptr, give_back);
+    std::unique_lock lock(mutex);
+    const std::uint64_t number = open_question();
+    if (!idle.empty()) {
       leased.reset(idle.back().release());
       idle.pop_back();
     }
+    lock.unlock();
     if (!leased) leased.reset(connect().release());
+    leased->question = number;
     return leased;
   }
 
@@ -88,15 +148,38 @@ Reader::Reader(Connect connect) : state_(std::make_unique<State>()) {
 
 Reader::~Reader() = default;
 
+Reader::Question::Question(Reader& reader) : reader_(reader) {
+  State& state = *reader_.state_;
+  const std::lock_guard lock(state.mutex);
+  ++state.question;
+  ++state.open_questions;
+  state.forget_ended();
+}
+
+Reader::Question::~Question() {
+  State& state = *reader_.state_;
+  const std::lock_guard lock(state.mutex);
+  if (--state.open_questions > 0) return;
+  state.forget_ended();
+  std::ranges::for_each(state.idle, &Channel::rest);
+}
+
 StoreListing<Run> Reader::runs() {
   const Catalogue all = read_catalogue(*state_->lease(), std::nullopt);
+  state_->note_listing(all);
   return list_runs(all, all.may_lack_runs);
 }
 
 Run Reader::find_run(std::string_view selector) {
+  std::optional<Run> known = state_->find_listed(selector);
+  return known ? std::move(*known) : list_and_choose(selector);
+}
+
+Run Reader::list_and_choose(std::string_view selector) {
   // A newer run may be hidden, and an answer about the wrong run is a wrong answer.
   std::string doubt;
   const Catalogue all = read_catalogue(*state_->lease(), std::nullopt);
+  state_->note_listing(all);
   const std::vector<Run> seen = list_runs(all).at_least(doubt);
   if (selector.empty() && !doubt.empty()) throw Unsure(doubt + ", or name the run with --run");
   Run run = choose_run({seen, doubt}, selector);
@@ -123,26 +206,25 @@ Run Reader::find_run(std::string_view selector) {
   return run;
 }
 
+std::optional<std::uint64_t> Reader::final_state(RunId run) {
+  const std::lock_guard place(state_->catalogues);
+  const std::shared_ptr<const Catalogue> catalogue = state_->catalogue_of(*state_->lease(), run);
+  if (!shows_clean_end(*catalogue, run)) return std::nullopt;
+  std::string state = to_hex(run) + catalogue->runs.at(run).note.value_or("");
+  for (const auto& [id, quorum] : catalogue->logs)
+    state += fmt::format(" {}:{}", raw(id.barrier), raw(quorum.final_end()));
+  return hash_name(state);
+}
+
 StoreListing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
   const std::lock_guard place(state_->catalogues);
   const auto channel = state_->lease();
-  const Catalogue catalogue = read_catalogue(*channel, run, kGrace);
-  std::vector<Progress> barriers;
-  for (const auto& [id, quorum] : catalogue.logs) {
-    if (!(quorum.log().*wanted)()) continue;
-    Progress progress = quorum.progress();
-    if (quorum.final_end() < quorum.top() && quorum.copies().size() > 1) {
-      progress = survey(*channel, quorum.log());
-      progress.copies = quorum.progress().copies;
-      progress.hosts = quorum.progress().hosts;
-    } else if (quorum.in_doubt()) {
-      progress.doubt = catalogue.doubt;
-      if (progress.doubt.empty()) progress = survey(*channel, quorum.log());
-    }
-    barriers.push_back(state_->remember(std::move(progress)));
-  }
-  std::ranges::sort(barriers, {}, [](const Progress& p) { return p.log.info.name; });
-  return {std::move(barriers), catalogue.doubt};
+  const std::shared_ptr<const Catalogue> catalogue = state_->catalogue_of(*channel, run);
+  std::vector<Progress> found = survey_listed(*channel, *catalogue, wanted);
+  for (Progress& progress : found) progress = state_->remember(std::move(progress));
+  std::ranges::sort(
+      found, {}, [](const Progress& p) -> const auto& { return p.log.info.name; });
+  return {std::move(found), catalogue->doubt};
 }
 
 Log Reader::find_barrier(const Run& run, std::string_view name) {
@@ -151,11 +233,16 @@ Log Reader::find_barrier(const Run& run, std::string_view name) {
       return s.log.info.name == name && s.extent.generations_end() > s.log.info.first;
     });
   };
+  if (const auto known = state_->recall(run.info.id)) return choose_barrier(*known, run, name);
   const std::lock_guard place(state_->catalogues);
   return choose_barrier(search_catalogue(*state_->lease(), run.info.id, has_it), run, name);
 }
 
 Progress Reader::progress(const Log& log) {
+  if (const auto known = state_->recall(log.id.run); known && known->logs.contains(log.id)) {
+    const Quorum& quorum = known->logs.at(log.id);
+    if (quorum.log() == log && !quorum.in_doubt()) return state_->remember(quorum.progress());
+  }
   return state_->remember(survey(*state_->lease(), log));
 }
 

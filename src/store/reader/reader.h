@@ -64,6 +64,20 @@ class Reader {
   // Entries in order, without a gap, never a closing one. Throw to stop early.
   using Visit = std::function<void(const Entry&)>;
 
+  // For the many calls that make up one answer. While any lasts, a run that has ended is taken to
+  // be as it was seen since the latest began. So no answer is older than its question, but nothing
+  // may wait for a change meanwhile.
+  class Question {
+   public:
+    explicit Question(Reader& reader);
+    ~Question();
+    Question(const Question&) = delete;
+    Question& operator=(const Question&) = delete;
+
+   private:
+    Reader& reader_;
+  };
+
   explicit Reader(Connect connect);
   ~Reader();
   Reader(const Reader&) = delete;
@@ -72,8 +86,12 @@ class Reader {
   // Oldest first.
   StoreListing<Run> runs();
   // Takes NAME@ID, NAME for the newest of that name, or nothing for the newest of all. Throws
-  // NotFound or Unsure.
+  // NotFound or Unsure. For NAME@ID the store is listed only if this reader has not seen that run,
+  // so the result's selector is as of the latest listing.
   Run find_run(std::string_view selector);
+
+  // For a run that has ended and closed all its logs, a number that changes with what they hold.
+  std::optional<std::uint64_t> final_state(RunId run);
 
   // By name.
   StoreListing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
@@ -103,6 +121,7 @@ class Reader {
   std::vector<StoredSummary> summaries(const Log& log, Block first, std::uint64_t count);
 
  private:
+  Run list_and_choose(std::string_view selector);
   StoreListing<Progress> logs(RunId run, bool (Log::*wanted)() const);
 
   struct State;

@@ -25,13 +25,6 @@ Replicas in_turn(const Log& log, Generation near) {
   return order;
 }
 
-std::string lone_entries_doubt(const Log& log) {
-  return fmt::format(
-      "only one disk has the last records of barrier {}, and another may have lost them; `lastin "
-      "verify --repair` gives them to a second",
-      log.info.name);
-}
-
 // Has what only the furthest replica holds copied to the second furthest, and also to the third if
 // the second fails or is slow. It never blocks: its requests ride on a poll of the extents.
 class Copier {
@@ -99,6 +92,14 @@ class Copier {
 
 }  // namespace
 
+std::string lone_entries_doubt(const Quorum& quorum) {
+  if (!quorum.has_lone_entries() || quorum.copies().size() != kReplicas) return "";
+  return fmt::format(
+      "only one disk has the last records of barrier {}, and another may have lost them; `lastin "
+      "verify --repair` gives them to a second",
+      quorum.log().info.name);
+}
+
 Progress survey(Channel& channel, const Log& log, std::optional<Generation> wanted) {
   Quorum quorum(log);
   Poll poll(channel, Read{{{log.id}}}, log.replicas);
@@ -139,10 +140,10 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
   Progress progress = quorum.progress();
   if (in_doubt()) {
     poll.give_up();
-    progress.doubts_only_lone = quorum.has_lone_entries() && quorum.copies().size() == kReplicas;
-    progress.doubt = progress.doubts_only_lone
-                         ? lone_entries_doubt(log)
-                         : poll.doubt(fmt::format("barrier {}", log.info.name));
+    progress.doubt = lone_entries_doubt(quorum);
+    progress.doubts_only_lone = !progress.doubt.empty();
+    if (progress.doubt.empty())
+      progress.doubt = poll.doubt(fmt::format("barrier {}", log.info.name));
   }
   return progress;
 }

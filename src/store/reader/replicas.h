@@ -11,6 +11,9 @@ namespace lastin {
 // is in doubt only if it is neither.
 Progress survey(Channel& channel, const Log& log, std::optional<Generation> wanted = {});
 
+// Of a log that is in doubt. Empty unless that is only about entries which one disk alone has.
+std::string lone_entries_doubt(const Quorum& quorum);
+
 // Some entries, at least the one that holds `from`, from whichever replica has them undamaged.
 // Throws Unsure if none has.
 std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Generation end);

@@ -53,7 +53,7 @@ JobStore* StoreChannel::job_of(const Request& request) {
 
 Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) const try {
   const auto* write = std::get_if<Write>(&request);
-  if (write == nullptr) return {slot, job.query(slot, request)};
+  if (write == nullptr) return {slot, job.query(slot, request, question)};
   if (role_ == Role::reader && !write->parcels.empty()) {
     return {slot, {}, "it has not been given those records"};
   }
@@ -69,18 +69,24 @@ void StoreChannel::list(const JobFolder& job, Slot slot, const List& request, Sh
   Reply reply;
   if (manifest && !manifest->run.note && job.is_deserted()) manifest->run.note = kAbandoned;
   if (manifest) reply.runs.push_back(std::move(manifest->run));
-  if (!manifest || request.orphans) reply = JobStore(job).query(slot, request);
+  if (!manifest || request.orphans) {
+    reply = JobStore(job).query(slot, request);
+    share.is_of_slot = true;
+  }
   for (RunFacts& run : reply.runs) share.runs.emplace_back(std::move(run)).info.hosts.clear();
   std::ranges::move(reply.orphans, std::back_inserter(share.orphans));
   if (reply.runs.empty() && share.problem.empty()) share.problem = reply.problem;
 }
 
 StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& request) try {
+  const auto* wanted = std::get_if<List>(&request);
+  if (wanted != nullptr && !wanted->orphans && listed_ && listed_->first == question)
+    return listed_->second;
   Share share;
   std::int64_t newest_ns = 0;
   for (const JobFolder& job : JobFolder::all_in(folder_.dir)) {
     try {
-      if (const auto* wanted = std::get_if<List>(&request)) {
+      if (wanted != nullptr) {
         list(job, slot, *wanted, share);
         continue;
       }
@@ -102,6 +108,8 @@ StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& reques
       share.problem = failure.what();
     }
   }
+  if (wanted != nullptr && question != 0 && !share.is_of_slot && share.problem.empty())
+    listed_ = {question, share};
   return share;
 } catch (const std::system_error& failure) {
   return {.problem = failure.what()};
@@ -111,7 +119,10 @@ void StoreChannel::send(Slot slot, const Request& request) {
   if (JobStore* job = job_of(request)) {
     const bool inspects = std::holds_alternative<Inspect>(request);
     ready_.push_back(inspects ? inspect_in(named_.value(), slot) : ask(*job, slot, request));
-    return job->close_files();
+    for (auto& [run, one] : jobs_) {
+      if (question == 0 || &one != job) one.close_files();
+    }
+    return;
   }
   const auto* write = std::get_if<Write>(&request);
   if (role_ == Role::reader && write && !write->parcels.empty() && folder_.may_be_a_copy()) {
@@ -127,6 +138,11 @@ void StoreChannel::send(Slot slot, const Request& request) {
   ready_.push_back(std::holds_alternative<Inspect>(request)
                        ? Outcome{slot, {}, std::string(kNotRunning)}
                        : Outcome{slot, Reply{disk_state(slot, true, "")}});
+}
+
+void StoreChannel::rest() {
+  for (auto& [run, job] : jobs_) job.close_files();
+  listed_.reset();
 }
 
 std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {

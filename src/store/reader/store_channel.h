@@ -27,6 +27,7 @@ class StoreChannel : public Channel {
   [[nodiscard]] bool busy(Slot slot) const override;
   [[nodiscard]] bool connected(Slot slot) const override { return disks_.connected(slot); }
   std::vector<Outcome> wait(LocalTime deadline) override;
+  void rest() override;
 
  private:
   // What the jobs add to an answer about the whole store.
@@ -35,7 +36,8 @@ class StoreChannel : public Channel {
     std::vector<LogId> orphans;
     std::optional<Reply> inspection;
     std::string problem;
-    bool deserted = false;  // The three disks were, when they were asked.
+    bool is_of_slot = false;  // It is not from the manifests alone.
+    bool deserted = false;    // The three disks were, when they were asked.
   };
 
   JobStore* job_of(const Request& request);
@@ -49,7 +51,8 @@ class StoreChannel : public Channel {
   std::map<RunId, JobStore> jobs_;  // The few that were last asked about.
   std::optional<JobFolder> named_;
   std::optional<RunId> written_;
-  std::array<Share, kReplicas> shares_;  // For the requests that are under way.
+  std::array<Share, kReplicas> shares_;                    // For the requests that are under way.
+  std::optional<std::pair<std::uint64_t, Share>> listed_;  // For all slots, under that question.
   std::vector<Outcome> ready_;
 };
 

@@ -134,6 +134,7 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
                                           const OpenJob& open,
                                           const std::optional<StepChoice>& choice) {
   if (!is_run_pattern(selector)) return std::nullopt;
+  const Reader::Question question(reader);
   std::string doubt;
   const std::vector<Run> runs = runs_that_fit(reader.runs().at_least(doubt), selector);
   if (runs.empty()) return std::nullopt;

@@ -37,6 +37,7 @@ struct Experiment {
   std::string unclosed;  // One of those, which may yet have steps.
   std::string doubt;
 
+  [[nodiscard]] Reader& reader() const { return *jobs.front().source.reader; }
   // The jobs that have some of the range, each with own_part(). If none has, that is the last job
   // with a range past its end. Throws BadInput for a range that runs backwards.
   [[nodiscard]] std::vector<std::pair<const ExperimentJob*, Range>> parts(Range range) const;

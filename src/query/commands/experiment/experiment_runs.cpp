@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "query/commands/experiment/experiment.h"
 #include "query/live/catalog.h"
@@ -64,11 +65,12 @@ Nanos sum_over_runs(const std::vector<Json>& rows, const char* field) {
 }  // namespace
 
 Listing<Json> experiment_runs(Reader& reader, std::string_view selector, const OpenJob& open) {
+  const Reader::Question question(reader);
   Listing<Json> rows = runs(reader, selector);
+  std::map<std::string, Json*> by_selector;
+  for (Json& row : rows.items) by_selector[row["selector"]] = &row;
   const auto add_to = [&](const std::string& run, const Json& more) {
-    for (Json& row : rows.items) {
-      if (row["selector"] == run) row.update(more);
-    }
+    if (by_selector.contains(run)) by_selector[run]->update(more);
   };
   try {
     const std::optional<Experiment> experiment = open_experiment(reader, selector, open);

@@ -238,6 +238,7 @@ Json summed_waits(const Subject& component) {
 
 Ranking experiment_top(const Experiment& experiment, const TopOptions& options) {
   check_limit(options.limit, kMaxTopRows, "the limit");
+  const Reader::Question question(experiment.reader());
   if (options.by == By::step) return slowest_of_jobs(experiment, options);
   Ranking result;
   Subjects subjects(experiment);
@@ -277,6 +278,7 @@ Ranking experiment_top(const Experiment& experiment, const TopOptions& options) 
 
 Listing<Json> experiment_profile(const Experiment& experiment, Range range,
                                  const ProfileOfJob& of_job) {
+  const Reader::Question question(experiment.reader());
   Subjects subjects(experiment);
   Nanos elapsed_ns = 0;
   for (const auto& [job, own] : experiment.parts(range)) {
