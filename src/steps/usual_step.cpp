@@ -17,13 +17,18 @@ constexpr std::size_t kLeastSamplesOfTurn = 5;
 // Short steps are sampled about this far apart, which bounds the cost.
 constexpr Nanos kStepSampleEveryNs = 4 * kMilli;
 
+template <class Value>
+Value lower_middle(std::span<Value> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
+}
+
 // The lower one, of the values and as many zeros as make `count`.
 template <class Value>
 Value padded_median(std::vector<Value>& values, std::size_t count) {
   values.resize(count);
-  const auto middle = values.begin() + static_cast<std::ptrdiff_t>((count - 1) / 2);
-  std::nth_element(values.begin(), middle, values.end());
-  return *middle;
+  return lower_middle(std::span(values));
 }
 
 std::uint64_t culprit_key(const StepLeg& leg, const Cause& cause) {
@@ -182,12 +187,17 @@ std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(const Samples& sampl
 
 // Those of the turns that have enough samples.
 std::vector<Nanos> UsualStep::medians_by_turn(std::size_t period, Nanos Sample::*time_ns) const {
-  std::vector<std::vector<Nanos>> by_turn(period);
-  for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.*time_ns);
+  std::array<std::array<Nanos, kSamples>, kLongestCycle> by_turn;  // NOLINT: as far as `counts`.
+  std::array<std::size_t, kLongestCycle> counts{};
+  for (const Sample& sample : samples_) {
+    const std::size_t turn = sample.step % period;
+    by_turn[turn][counts[turn]++] = sample.*time_ns;
+  }
   std::vector<Nanos> found_ns;
-  for (std::vector<Nanos>& times_ns : by_turn) {
-    if (times_ns.size() >= kLeastSamplesOfTurn)
-      found_ns.push_back(padded_median(times_ns, times_ns.size()));
+  found_ns.reserve(period);
+  for (std::size_t turn = 0; turn < period; ++turn) {
+    if (counts[turn] >= kLeastSamplesOfTurn)
+      found_ns.push_back(lower_middle(std::span(by_turn[turn]).first(counts[turn])));
   }
   return found_ns;
 }
@@ -247,10 +257,23 @@ UsualStep::Cycle UsualStep::several_kinds(std::size_t period) const {
   return 7 * out_of_turn > std::ssize(samples_) ? Cycle() : cycle;
 }
 
+// A turn's median has some steps on either side of it, so the very shortest and longest are none.
+// In most runs the rest lie close together, and then no cycle need be tried.
+bool UsualStep::may_have_kinds() const {
+  std::vector<Nanos> times_ns;
+  times_ns.reserve(samples_.size());
+  for (const Sample& sample : samples_) times_ns.push_back(sample.duration_ns);
+  constexpr std::ptrdiff_t kBeyondMedian = (kLeastSamplesOfTurn - 1) / 2;
+  std::ranges::nth_element(times_ns, times_ns.begin() + kBeyondMedian);
+  const Nanos short_ns = times_ns[kBeyondMedian];
+  std::ranges::nth_element(times_ns, times_ns.begin() + kBeyondMedian, std::greater());
+  return sets_kinds_apart(times_ns[kBeyondMedian] - short_ns, short_ns);
+}
+
 UsualStep::Cycle UsualStep::find_cycle() const {
+  if (samples_.size() < kLeastSamplesOfCycle || !may_have_kinds()) return Cycle(1);
   for (const auto kinds : {&UsualStep::two_kinds, &UsualStep::several_kinds}) {
-    for (std::size_t period = 2; period <= kLongestCycle && samples_.size() >= kLeastSamplesOfCycle;
-         ++period) {
+    for (std::size_t period = 2; period <= kLongestCycle; ++period) {
       if (Cycle cycle = (this->*kinds)(period); !cycle.empty()) return cycle;
     }
   }

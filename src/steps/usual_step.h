@@ -145,6 +145,7 @@ class UsualStep {
                                                    Nanos Sample::*time_ns) const;
   [[nodiscard]] Cycle two_kinds(std::size_t period) const;
   [[nodiscard]] Cycle several_kinds(std::size_t period) const;
+  [[nodiscard]] bool may_have_kinds() const;
   [[nodiscard]] Cycle find_cycle() const;
   static std::map<std::uint64_t, Part> medians(const Samples& samples, Parts Sample::*parts);
   static Kind usual_of(const Samples& samples);

@@ -9,6 +9,7 @@
 #include "query/read/escape.h"
 #include "query/read/sweep.h"
 #include "query/read/words.h"
+#include "query/steps/derived_steps.h"
 #include "query/totals/windows.h"
 
 namespace lastin::query {
@@ -98,6 +99,7 @@ void RunWatch::find_steps() try {
   if ((run_.mpi && !found.reads_as_steps()) || (steps_ && steps_->barrier() == found.barrier()))
     return;
   steps_ = std::move(found);
+  if (steps_->derived) steps_->derived->keep_bytes(0);  // Each step is read once.
   next_ = {};
   pace_ = PaceWatch(options_.slower_percent);
   untold_.reset();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "query/read/sweep.h"
+#include "query/steps/derived_steps.h"
 
 namespace lastin::query {
 namespace {
@@ -51,10 +52,10 @@ class Search {
     }
     sweep.run(source_, settled);
     while (!leads_.empty() && gets_in(leads_.top().best)) {
-      const Lead lead = leads_.top();
-      leads_.pop();
-      sweep.level = lead.level;
-      sweep.run(source_, lead.span);
+      for (const Lead& lead : next_leads()) {
+        sweep.level = lead.level;
+        if (gets_in(lead.best)) sweep.run(source_, lead.span);
+      }
     }
     std::vector<RankedStep> steps;
     steps.reserve(found_.size());
@@ -63,6 +64,20 @@ class Search {
   }
 
  private:
+  // The best. Where steps must be worked out, those that are likely to follow it too, so that all
+  // cores can do that.
+  std::vector<Lead> next_leads() {
+    const std::size_t most = source_.derived ? std::min(reading_threads(), limit_) : 1;
+    std::vector<Lead> leads;
+    std::vector<Generation> steps;
+    for (; leads.size() < most && !leads_.empty() && gets_in(leads_.top().best); leads_.pop()) {
+      const Lead& lead = leads.emplace_back(leads_.top());
+      if (lead.level == kEntriesOnly && !lead.span.empty()) steps.push_back(lead.span.last());
+    }
+    if (steps.size() > 1) source_.derived->prepare(steps);
+    return leads;
+  }
+
   [[nodiscard]] bool by_node() const {
     return filter_.node || filter_.host || !filter_.except.empty();
   }

@@ -17,7 +17,6 @@ namespace {
 constexpr std::uint64_t kLeastIndexedGenerations = 50'000;
 // Steps of so many generations each are far quicker to read from a file than to work out again.
 constexpr std::uint64_t kLeastCachedStepGenerations = 32;
-constexpr std::size_t kMostBlocksKept = 256;
 constexpr auto kBetweenLooks = std::chrono::milliseconds(100);
 constexpr auto kBetweenIndexFiles = std::chrono::milliseconds(2'000);
 
@@ -50,6 +49,23 @@ std::vector<Entry> decode_entries(std::string_view bytes) {
         {in.id(EntryKind::dropped), in.id<Generation>(), in.varint(), std::string(in.text())});
   }
   return entries;
+}
+
+// Calls make(block) for the span's blocks on all cores, and take(result) in their order. Once that
+// gives false, no further block is begun.
+void in_blocks(const StepCutter& cutter, Span span, auto make, auto take) {
+  std::deque<std::future<decltype(make(StepRange{}))>> making;
+  for (Span rest = span; !rest.empty() || !making.empty(); making.pop_front()) {
+    while (!rest.empty() && making.size() < 2 * reading_threads()) {
+      const StepRange block = cutter.block_of(rest.from);
+      // The default policy does without a thread if it can have none.
+      const bool alone = rest.from == span.from && block.end >= span.end;
+      making.push_back(std::async(
+          alone ? std::launch::deferred : std::launch::async | std::launch::deferred, make, block));
+      rest.from = block.end;
+    }
+    if (!take(making.front().get())) rest = {};
+  }
 }
 
 // On a terminal, and only while the work goes on.
@@ -152,39 +168,40 @@ std::optional<Generation> DerivedSteps::unfinished() {
   return seen->run->cut_short ? seen->cutter->unfinished(seen->progress.end) : std::nullopt;
 }
 
-std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::recall(StepRange steps) {
-  const std::lock_guard lock(blocks_mutex_);
-  const auto kept = std::ranges::find_if(blocks_, [&](const auto& block) {
-    return block->steps.first <= steps.first && steps.end <= block->steps.end;
-  });
-  if (kept == blocks_.end()) return nullptr;
-  blocks_.splice(blocks_.begin(), blocks_, kept);
-  return *kept;
+bool DerivedSteps::is_filed(const View& seen, StepRange block) {
+  const std::uint64_t generations = seen.run->progress().saved;
+  return block.end < seen.cutter->final_end() && generations >= kLeastIndexedGenerations &&
+         generations / kLeastCachedStepGenerations >= seen.cutter->count();
 }
 
-std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::cut(const View& seen, StepRange block,
-                                                                Generation end) {
-  if (auto kept = recall({block.first, std::min(block.end, end)})) return kept;
-  const std::uint64_t generations = seen.run->progress().saved;
-  const Generation final_end = seen.cutter->final_end();
-  const bool is_filed = block.end < final_end && generations >= kLeastIndexedGenerations &&
-                        generations / kLeastCachedStepGenerations >= seen.cutter->count();
-  const std::string file = std::to_string(raw(block.first));
-  // Another reader may have seen more of a live run.
-  const std::optional<std::string> filed =
-      is_filed && block.end < end ? cache_.get(file) : std::nullopt;
-  CutBlock made{.entries = decode_entries(filed.value_or(""))};
-  if (!filed) {
-    for (const CutPart& part : seen.cutter->cut(block)) made.entries.push_back(entry_of(part));
-  }
-  made.steps = {block.first, made.entries.empty() ? block.first : made.entries.back().end()};
-  if (is_filed && !filed && made.steps.end == block.end)
-    cache_.put(file, encode_entries(made.entries));
-  if (block.first >= final_end) return std::make_shared<const CutBlock>(std::move(made));
-  const std::lock_guard lock(blocks_mutex_);
-  blocks_.remove_if([&](const auto& kept) { return kept->steps.first == block.first; });
-  if (blocks_.size() == kMostBlocksKept) blocks_.pop_back();
-  return blocks_.emplace_front(std::make_shared<const CutBlock>(std::move(made)));
+std::shared_ptr<const CutBlock> DerivedSteps::cut(const View& seen, StepRange block,
+                                                  Generation end) {
+  const auto make = [&] {
+    const std::string file = std::to_string(raw(block.first));
+    // Another reader may have seen more of a live run.
+    const std::optional<std::string> filed =
+        is_filed(seen, block) && block.end < end ? cache_.get(file) : std::nullopt;
+    CutBlock made{.entries = decode_entries(filed.value_or(""))};
+    if (!filed) {
+      for (const CutPart& part : seen.cutter->cut(block)) made.entries.push_back(entry_of(part));
+    }
+    made.steps = {block.first, made.entries.empty() ? block.first : made.entries.back().end()};
+    if (is_filed(seen, block) && !filed && made.steps.end == block.end)
+      cache_.put(file, encode_entries(made.entries));
+    return made;
+  };
+  const StepRange wanted{block.first, std::min(block.end, end)};
+  if (block.first < seen.cutter->final_end()) return blocks_.recall_or_make(wanted, make);
+  const std::shared_ptr<const CutBlock> kept = blocks_.recall(wanted);
+  return kept ? kept : std::make_shared<const CutBlock>(make());
+}
+
+void DerivedSteps::prepare(std::span<const Generation> steps) {
+  const std::shared_ptr<const View> seen = view();
+  const Span lasting{log_.info.first, std::min(seen->progress.end, seen->cutter->final_end())};
+  on_spare_cores(steps.size(), [&](std::size_t i) {
+    if (lasting.holds(steps[i])) cut(*seen, seen->cutter->block_of(steps[i]), seen->progress.end);
+  });
 }
 
 std::optional<Entry> DerivedSteps::entry(Generation step) {
@@ -203,27 +220,31 @@ void DerivedSteps::read(Generation from, Generation end, const Reader::Visit& vi
     auto entry = std::ranges::upper_bound(block.entries, from, {}, &Entry::end);
     for (; entry != block.entries.end() && entry->first < end; ++entry) visit(*entry);
   };
-  if (const auto kept = recall({from, end})) return visit_block(*kept);
-  std::deque<std::future<std::shared_ptr<const CutBlock>>> cutting;
-  for (Generation next = from; next < end || !cutting.empty(); cutting.pop_front()) {
-    while (next < end && cutting.size() < 2 * reading_threads()) {
-      const StepRange block = seen->cutter->block_of(next);
-      // The default policy does without a thread if it can have none.
-      const bool alone = next == from && block.end >= end;
-      cutting.push_back(
-          std::async(alone ? std::launch::deferred : std::launch::async | std::launch::deferred,
-                     [this, &seen, block] { return cut(*seen, block, seen->progress.end); }));
-      next = block.end;
-    }
-    visit_block(*cutting.front().get());
+  if (const auto kept = blocks_.recall({from, end})) return visit_block(*kept);
+  in_blocks(
+      *seen->cutter, {from, end},
+      [&](StepRange block) { return cut(*seen, block, seen->progress.end); },
+      [&](const std::shared_ptr<const CutBlock>& block) { return visit_block(*block), true; });
+}
+
+// Steps that nobody keeps are not encoded, only to be decoded again.
+StepIndex::Sums DerivedSteps::sum_up(const View& seen, StepRange block, Span wanted) {
+  wanted = wanted.within({block.first, block.end});
+  if (!is_filed(seen, block)) return StepIndex::sum_up(seen.cutter->cut(block), wanted);
+  const std::shared_ptr<const CutBlock> filed = cut(seen, block, seen.progress.end);
+  std::vector<CutPart> parts;
+  for (const Entry& entry : filed->entries) {
+    if (entry.kind == EntryKind::batch)
+      parts.push_back({{entry.first, entry.end()}, decode_entry(entry, Detail::with_chains)});
   }
+  return StepIndex::sum_up(parts, wanted);
 }
 
 // Readers that do this at the same time take turns, and each goes on from the furthest.
 void DerivedSteps::extend_index(Generation end) {
   // After an error, the next call begins again from the file.
   StepIndex index = std::exchange(index_, std::nullopt).value_or(StepIndex(log_.info.first));
-  struct Pause {};
+  const std::shared_ptr<const View> seen = view();
   ProgressLine line;
   while (index.end() < end) {
     const Fd turn = cache_.take_turn();
@@ -233,14 +254,14 @@ void DerivedSteps::extend_index(Generation end) {
         continue;
       }
     }
-    try {
-      read(index.end(), end, [&, due = Clock::now() + kBetweenIndexFiles](const Entry& entry) {
-        if (index.add(entry, end) && Clock::now() > due) throw Pause();
-      });
-    } catch (const Pause&) {
-      line.show(raw(index.end()), raw(end));
-    }
-    index.settle();
+    const Span rest{index.end(), end};
+    in_blocks(
+        *seen->cutter, rest, [&](StepRange block) { return sum_up(*seen, block, rest); },
+        [&, due = Clock::now() + kBetweenIndexFiles](StepIndex::Sums sums) {
+          index.add(std::move(sums));
+          return Clock::now() < due;
+        });
+    if (index.end() < end) line.show(raw(index.end()), raw(end));
     cache_.put("index", index.encode());
   }
   index_ = std::move(index);
@@ -255,6 +276,11 @@ std::vector<StoredSummary> DerivedSteps::summaries(Block first, std::uint64_t co
   if (!index_ && is_far && !cache_.get("index")) return {};
   extend_index(Block::holding(std::min(seen->progress.end, seen->cutter->final_end()), 0).first());
   return index_.value().summaries(first, count);
+}
+
+bool DerivedSteps::may_have_files(Block block) {
+  const std::lock_guard lock(index_mutex_);
+  return !index_ || index_->may_have_files(block);
 }
 
 }  // namespace lastin::query

@@ -4,9 +4,9 @@
 
 #include <atomic>
 #include <chrono>
-#include <list>
 #include <mutex>
 
+#include "query/steps/kept_blocks.h"
 #include "query/steps/step_cache.h"
 #include "query/steps/step_index.h"
 #include "query/steps/stored_run.h"
@@ -36,6 +36,12 @@ class DerivedSteps {
   std::optional<Generation> unfinished();
   // Only a long run has any. The first call reads it that far, on all cores.
   std::vector<StoredSummary> summaries(Block first, std::uint64_t count);
+  // As StepIndex's, for a block of which that has given the summary.
+  bool may_have_files(Block block);
+  // Works out the blocks of those steps on spare cores, for one who is about to read them in turn.
+  void prepare(std::span<const Generation> steps);
+  // How much of the steps that it has worked out it keeps in memory.
+  void keep_bytes(std::size_t bytes) { blocks_.set_most_bytes(bytes); }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -44,17 +50,14 @@ class DerivedSteps {
     std::unique_ptr<StepCutter> cutter;
     Progress progress;
   };
-  struct CutBlock {
-    StepRange steps;  // That the entries hold.
-    std::vector<Entry> entries;
-  };
 
   std::shared_ptr<const View> view();
   std::shared_ptr<const View> look(std::shared_ptr<const StoredRun> saved);
   void rest_after(Clock::time_point look_began);
-  std::shared_ptr<const CutBlock> recall(StepRange steps);
+  [[nodiscard]] static bool is_filed(const View& seen, StepRange block);
   // Holds at least those of the block's steps that are before `end` and complete.
   std::shared_ptr<const CutBlock> cut(const View& seen, StepRange block, Generation end);
+  StepIndex::Sums sum_up(const View& seen, StepRange block, Span wanted);
   void extend_index(Generation end);
 
   Reader& reader_;
@@ -66,8 +69,7 @@ class DerivedSteps {
   std::shared_ptr<const View> view_;
   std::atomic<Clock::time_point> stale_;
   std::string later_doubt_;  // Of a look that saw less than that.
-  std::mutex blocks_mutex_;
-  std::list<std::shared_ptr<const CutBlock>> blocks_;  // The latest used first.
+  KeptBlocks blocks_;
   std::mutex index_mutex_;
   std::optional<StepIndex> index_;
 };

@@ -1,6 +1,7 @@
 #include "query/totals/node_times.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <limits>
 #include <optional>
@@ -31,16 +32,55 @@ struct Lanes {
 };
 using NodeRows = Lanes<std::vector<Booked>>;
 
+// Nodes are dealt out to threads in stripes, of which a piece of totals mostly has one or two.
+constexpr std::size_t kStripes = 16;
+constexpr std::size_t kNodesInStripe = 64;
+using Stripes = std::bitset<kStripes>;
+
+std::size_t stripe_of(NodeId node) { return raw(node) / kNodesInStripe % kStripes; }
+
 // Calls take(node, its rows) for each node of the window.
-void each_node(const TotalsWindow& window, std::size_t nodes, auto take) {
+void each_node(const TotalsWindow& window, std::size_t nodes, auto take,
+               Stripes wanted = ~Stripes()) {
   std::unordered_map<std::uint32_t, NodeRows> by_node;
   for (const OpTotals& row : window.rows) {
-    if (raw(row.node) >= nodes) continue;
+    if (raw(row.node) >= nodes || !wanted[stripe_of(row.node)]) continue;
     const Label& op = window.ops[row.op];
     NodeRows& rows = by_node[raw(row.node)];
     (op.name() == kOwnThreadOp ? rows.own_thread : rows.workers).push_back({&row, op.hash()});
   }
   for (const auto& [node, rows] : by_node) take(node, rows);
+}
+
+// Calls take(node, window, its rows) for a node's windows in order, and for many nodes at once.
+void each_node_together(const EachWindow& each, std::size_t nodes, auto take) {
+  constexpr std::size_t kWindowsAtOnce = 64;
+  const auto take_rows = [&](const TotalsWindow& window, Stripes wanted) {
+    const auto of_node = [&](std::uint32_t node, const NodeRows& rows) {
+      take(node, Period::of(window), rows);
+    };
+    each_node(window, nodes, of_node, wanted);
+  };
+  if (nodes <= kNodesInStripe || reading_threads() == 1)
+    return each([&](const TotalsWindow& window) { take_rows(window, ~Stripes()); });
+  std::vector<std::pair<TotalsWindow, Stripes>> held(kWindowsAtOnce);
+  std::size_t count = 0;
+  const auto take_held = [&] {
+    on_spare_cores(kStripes, [&](std::size_t stripe) {
+      for (const auto& [window, stripes] : std::span(held).first(count)) {
+        if (stripes[stripe]) take_rows(window, Stripes().set(stripe));
+      }
+    });
+    count = 0;
+  };
+  each([&](const TotalsWindow& window) {
+    auto& [copy, stripes] = held[count++];
+    copy = window;
+    stripes.reset();
+    for (const OpTotals& row : window.rows) stripes[stripe_of(row.node)] = true;
+    if (count == kWindowsAtOnce) take_held();
+  });
+  take_held();
 }
 
 NodeTimes sum_of(std::span<const Booked> rows) {
@@ -177,19 +217,16 @@ void NodeTimes::add(const NodeTimes& other, double share) {
 std::vector<NodeTimes> node_times(const EachWindow& all, const EachWindow& backwards,
                                   std::size_t nodes, Period period) {
   std::vector<Lanes<Bookings>> bookings(nodes);
-  all([&](const TotalsWindow& window) {
-    each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
-      bookings[node].workers.survey(Period::of(window), rows.workers, period);
-      bookings[node].own_thread.survey(Period::of(window), rows.own_thread, period);
-    });
+  each_node_together(all, nodes, [&](std::uint32_t node, Period window, const NodeRows& rows) {
+    bookings[node].workers.survey(window, rows.workers, period);
+    bookings[node].own_thread.survey(window, rows.own_thread, period);
   });
-  backwards([&](const TotalsWindow& window) {
-    each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
-      auto& [workers, own_thread] = bookings[node];
-      const std::optional<Nanos> ended_ns = workers.place(Period::of(window), rows.workers, period);
-      own_thread.place(Period::of(window), rows.own_thread, period, ended_ns);
-    });
-  });
+  each_node_together(
+      backwards, nodes, [&](std::uint32_t node, Period window, const NodeRows& rows) {
+        auto& [workers, own_thread] = bookings[node];
+        const std::optional<Nanos> ended_ns = workers.place(window, rows.workers, period);
+        own_thread.place(window, rows.own_thread, period, ended_ns);
+      });
   std::vector<NodeTimes> times(nodes);
   std::ranges::transform(bookings, times.begin(), [&](const Lanes<Bookings>& one) {
     NodeTimes sum = one.own_thread.times(period);

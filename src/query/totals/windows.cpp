@@ -102,6 +102,20 @@ std::optional<TotalsWindow> without_sliver(std::string_view piece,
   return window;
 }
 
+// In order. A large run has thousands, which spare cores then decode a few dozen at a time.
+void take_decoded(std::span<const TotalsPiece* const> pieces, const TakeWindow& take) {
+  constexpr std::size_t kAtOnce = 64;
+  constexpr std::size_t kLeastBytesForThreads = 4096;  // Of a piece.
+  while (!pieces.empty()) {
+    const bool is_large = pieces[0]->bytes.size() >= kLeastBytesForThreads && reading_threads() > 1;
+    std::vector<TotalsWindow> windows(is_large ? std::min(pieces.size(), kAtOnce) : 1);
+    on_spare_cores(windows.size(),
+                   [&](std::size_t i) { windows[i] = decode_totals(pieces[i]->bytes); });
+    std::ranges::for_each(windows, std::cref(take));
+    pieces = pieces.subspan(windows.size());
+  }
+}
+
 }  // namespace
 
 Period period_of(const Source& source, Span settled) {
@@ -199,10 +213,12 @@ Period RunTotals::booked_with(Nanos time_ns) const {
 }
 
 void RunTotals::each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const {
+  std::vector<const Piece*> pieces;
   for (const Piece& piece : of_nodes_) {
     const auto overlaps = [&](Period one) { return Period::of(piece.head).share_in(one) > 0; };
-    if (std::ranges::any_of(periods, overlaps)) take(decode_totals(piece.bytes));
+    if (std::ranges::any_of(periods, overlaps)) pieces.push_back(&piece);
   }
+  take_decoded(pieces, take);
 }
 
 std::pair<Period, Nanos> RunTotals::windows_around(Period period) const {
@@ -248,7 +264,7 @@ void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) 
   }
   std::ranges::stable_sort(pieces, std::greater(),
                            [](const Piece* piece) { return piece->head.from_ns; });
-  for (const Piece* piece : pieces) take(decode_totals(piece->bytes));
+  take_decoded(pieces, take);
 }
 
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)

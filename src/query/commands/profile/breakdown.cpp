@@ -62,10 +62,17 @@ Json breakdown(const Source& source, Range range, std::uint64_t columns) {
   if (window.doubt.empty()) window.doubt = totals.doubt();
   const Grid grid(window.settled, columns);
   Json result = frame(source, window, grid);
-  result["whole"] = column_json(source, totals, window.settled);
+  std::vector<Json> parts(1 + grid.size());
+  std::vector<std::function<void()>> readings;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    readings.emplace_back([&, i] {
+      parts[i] = column_json(source, totals, i == 0 ? window.settled : grid.part(i - 1));
+    });
+  }
+  read_together(window.settled, readings);
+  result["whole"] = std::move(parts[0]);
   result["columns"] = Json::array();
-  for (std::size_t i = 0; i < grid.size(); ++i) {
-    Json column = column_json(source, totals, grid.part(i));
+  for (Json& column : std::span(parts).subspan(1)) {
     if (!column.is_null()) result["columns"].push_back(std::move(column));
   }
   return result;

@@ -7,6 +7,7 @@
 #include "query/commands/top/top.h"
 #include "query/read/sweep.h"
 #include "query/read/words.h"
+#include "query/steps/derived_steps.h"
 #include "query/steps/step_source.h"
 #include "query/totals/windows.h"
 
@@ -38,11 +39,15 @@ class FileSums {
       const auto may_have_file = [](const OpTally& op) {
         return op.blame.worst.excess_ns >= kLeastFileDelayNs;
       };
-      if (std::ranges::any_of(summary.tallies.ops, may_have_file))
+      if (std::ranges::any_of(summary.tallies.ops, may_have_file) &&
+          (!source_.derived || source_.derived->may_have_files(summary.block)))
         add(span_of(summary.block), summary.block.level - 1);
     };
-    const Sweep sweep{
-        .level = level, .walked_only = true, .saved = of_record, .summary = of_summary};
+    const Sweep sweep{.level = level,
+                      .part = SummaryPart::cells_and_ops,
+                      .walked_only = true,
+                      .saved = of_record,
+                      .summary = of_summary};
     sweep.run(source_, span);
   }
   [[nodiscard]] const FileCosts& costs() const { return costs_; }
@@ -95,6 +100,22 @@ class FileSums {
   FileCosts costs_;
 };
 
+FileCosts sum_files(const Source& source, Span settled) {
+  const auto of_part = [&](Span part) {
+    FileSums sums(source);
+    sums.add(part, kTopLevel);
+    return sums.costs();
+  };
+  FileCosts all;
+  for (const FileCosts& part : sums_of_parts(settled, of_part)) {
+    for (const auto& [path, cost] : part) {
+      all[path].blame.merge(cost.blame);
+      all[path].nodes.add(cost.nodes);
+    }
+  }
+  return all;
+}
+
 Json file_json(const std::string& path, const FileCost& cost) {
   const Blame& blame = cost.blame;
   Json worst = {{"generation", blame.worst_at}};
@@ -117,9 +138,7 @@ Ranking top_files(std::span<const Source> sources, const TopOptions& options) {
   for (const Source& source : sources) {
     const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
-    FileSums sums(source);
-    if (!window.settled.empty()) sums.add(window.settled, kTopLevel);
-    const FileCosts& costs = sums.costs();
+    const FileCosts costs = sum_files(source, window.settled);
     const Nanos total_ns = costs.empty() ? 0 : period_of(source, window.settled).length_ns();
     // One delay may have held up several barriers.
     for (const auto& [path, cost] : costs) {

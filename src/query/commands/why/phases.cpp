@@ -22,7 +22,8 @@ constexpr std::string_view kOtherBarriersCalls = "collectives on another communi
 
 class PhaseReader {
  public:
-  explicit PhaseReader(Source generations) : generations_(std::move(generations)) {}
+  explicit PhaseReader(Source generations)
+      : generations_(std::move(generations)), settled_(resolve(generations_, {}).settled) {}
 
   // Gives each generation to `take` too, with the index of its phase. A step that begins or ends
   // inside a generation has only its part of that.
@@ -52,14 +53,29 @@ class PhaseReader {
       sum_ns = add_times(sum_ns, record.duration_ns);
       take(at->second, record);
     };
-    const Sweep sweep{.level = kEntriesOnly, .saved = add};
-    sweep.run(generations_, resolve(generations_, {step.step->first, last + 1}).settled);
+    read_saved(settled_.within({step.step->first, last + 2}), add);
     return phases;
   }
 
   [[nodiscard]] const Label& call(std::size_t site) const { return calls_[site]; }
 
  private:
+  // Neighbouring steps mostly lie in one batch, which is decoded once.
+  void read_saved(Span span, const std::function<void(const Record&)>& take) {
+    const auto read_batch = [&] {
+      const Span part = span.within({batch_.first, batch_.first + batch_.size()});
+      if (part.empty()) return;
+      batch_.read(part.from - batch_.first, part.end - batch_.first, Detail::without_chains, take);
+      span.from = part.end;
+    };
+    if (span.from >= batch_.first) read_batch();
+    generations_.read(span.from, span.end, [&](const Entry& entry) {
+      if (entry.kind != EntryKind::batch) return;
+      batch_ = decode_entry(entry, Detail::without_chains);
+      read_batch();
+    });
+  }
+
   std::size_t site_of(const Label& call) {
     const auto [at, fresh] = sites_.try_emplace(call.hash(), calls_.size());
     if (fresh) calls_.push_back(call);
@@ -67,6 +83,8 @@ class PhaseReader {
   }
 
   Source generations_;
+  Span settled_;
+  RecordColumns batch_;  // The latest that was read.
   std::map<std::uint64_t, std::size_t> sites_;
   std::vector<Label> calls_;
 };
