@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <chrono>
 #include <sstream>
+#include <thread>
 
 #include "query/commands/compare/compare.h"
 #include "query/commands/compare/counterpart.h"
@@ -38,7 +39,12 @@ using query::Listing;
 // A shorter one cannot have filled much memory.
 constexpr std::chrono::milliseconds kLongQuery(100);
 
-Response json(const Json& value) { return {.body = query::dump(value) + '\n'}; }
+constexpr std::chrono::milliseconds kBetweenLooksAtShared(10);
+
+Response json(const Json& value) {
+  return {.body = query::dump(value) + '\n',
+          .in_doubt = value.contains("doubt") && !value["doubt"].is_null()};
+}
 
 Response rows(const Listing<Json>& listing) { return json(query::rows_json(listing)); }
 
@@ -165,7 +171,7 @@ query::Source namesake(const query::Source& source, const std::string& run, cons
         others->log.holds_steps())
       return *others;
   }
-  return call.sources.open(run, call.barrier());
+  return call.sources.open(run, call.barrier()).source;
 }
 
 Response compare(const Call& call) {
@@ -330,6 +336,21 @@ void limit_streams(Response& response, Places& places, const std::string& when_f
   };
 }
 
+std::string question_of(const Request& request) {
+  Request::Fields parameters = request.query;
+  parameters.erase("token");
+  std::string question;
+  for (const std::string& part : request.path) question += '/' + url_encode(part);
+  for (const auto& [name, value] : parameters) question += '&' + name + '=' + url_encode(value);
+  return question;
+}
+
+// Nothing unless the answer is about one barrier of one run, and that has ended.
+SharedAnswers::State final_state_of(const Call& call) {
+  const bool of_one = call.request.path.size() > 4 && !is_run_pattern(call.run());
+  return of_one && !call.text("before") ? call.opened().final_state : std::nullopt;
+}
+
 Response in_lane(Api::Lane lane, std::function<Response()> answer) {
   const auto found = [answer = std::move(answer)] {
     try {
@@ -349,16 +370,20 @@ Response Api::answer(const Request& request) {
   const Call call{sources_, request};
   const bool large = reads_totals(route, call);
   const bool lists = std::ranges::count(route.path, "BARRIER") == 0;
-  const bool ranks = route.path.back() == "top" && (large || lists);  // Over many barriers.
+  const bool ranks = route.path.back() == "top" && lists;  // Over many barriers.
   const bool of_jobs = (large || route.path.back() == "jobs") && is_run_pattern(call.run());
   const auto ask = [this, request] { return run_query(request); };
-  if (ranks || of_jobs) return in_lane(Lane::totals, ask);
+  const auto asked_at = SharedAnswers::Clock::now();
+  if (ranks || of_jobs) return run_shared(request, Lane::many_totals, asked_at, {});
   if (large) {
-    // A query's tables of totals grow with the run's nodes.
-    return in_lane(Lane::run_states, [this, request, ask] {
+    return in_lane(Lane::run_states, [this, request, asked_at] {
+      // A query's tables of totals grow with the run's nodes.
       constexpr std::uint32_t kMostNodesOfASmallRun = 64;
-      const bool small = Call{sources_, request}.source().run->nodes <= kMostNodesOfASmallRun;
-      return in_lane(small ? Lane::small_totals : Lane::totals, ask);
+      const Reader::Question question(sources_.reader());
+      const Call same{sources_, request};
+      const bool small = same.source().run->nodes <= kMostNodesOfASmallRun;
+      return run_shared(request, small ? Lane::small_totals : Lane::totals, asked_at,
+                        final_state_of(same));
     });
   }
   return in_lane(route.path.back() == "barriers"           ? Lane::listings
@@ -368,7 +393,31 @@ Response Api::answer(const Request& request) {
                  ask);
 }
 
+Response Api::run_shared(const Request& request, Lane lane,
+                         SharedAnswers::Clock::time_point asked_at, SharedAnswers::State state) {
+  auto found = answers_.ask(question_of(request), asked_at, state);
+  if (auto* const response = std::get_if<Response>(&found)) return std::move(*response);
+  if (auto* const turn = std::get_if<SharedAnswers::Turn>(&found)) {
+    return in_lane(lane, [this, request, state, turn = std::move(*turn)] {
+      return turn([&]() -> SharedAnswers::Made {
+        const Response response = run_query(request);
+        // The name may mean another run by now.
+        const bool is_final =
+            state && !response.in_doubt && final_state_of({sources_, request}) == state;
+        return {response, is_final ? state : std::nullopt};
+      });
+    });
+  }
+  // In a query's lane, those who wait would keep other questions from its threads.
+  const auto due = SharedAnswers::Clock::now() + kBetweenLooksAtShared;
+  return in_lane(Lane::waits, [=, this] {
+    std::this_thread::sleep_until(due);
+    return run_shared(request, lane, asked_at, state);
+  });
+}
+
 Response Api::run_query(const Request& request) {
+  const Reader::Question question(sources_.reader());
   const Route& route = find_route(request);
   const Call call{sources_, request};
   const auto began = std::chrono::steady_clock::now();

@@ -38,12 +38,12 @@ std::string Call::run() const { return text("run").value_or(request.path.at(2));
 
 std::string Call::barrier() const { return text("barrier").value_or(request.path.at(4)); }
 
-query::Source Call::source() const { return sources.open(run(), barrier(), text("component")); }
+Sources::Opened Call::opened() const { return sources.open(run(), barrier(), text("component")); }
 
 query::OpenJob Call::job_opener() const {
   return [this](const std::string& job) {
     const std::string name = request.path.size() > 4 ? barrier() : "";
-    return text("component") ? sources.open(job, name, text("component"))
+    return text("component") ? sources.open(job, name, text("component")).source
                              : query::open_job_barrier(sources.reader(), job, name);
   };
 }

@@ -28,7 +28,8 @@ struct Call {
   [[nodiscard]] std::string run() const;
   [[nodiscard]] std::string barrier() const;
 
-  [[nodiscard]] query::Source source() const;
+  [[nodiscard]] Sources::Opened opened() const;
+  [[nodiscard]] query::Source source() const { return opened().source; }
   // Opens the same of another run, or its main barrier if none is named.
   [[nodiscard]] query::OpenJob job_opener() const;
   // Nothing unless the run is a pattern.

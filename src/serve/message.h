@@ -39,6 +39,7 @@ struct Response {
   // If set, this makes the real response once a thread of the server's `lane` is free.
   std::function<Response()> later;
   std::size_t lane = 0;
+  bool in_doubt = false;  // The body says that too few collectors answered.
 };
 
 // A refusal with a status of its own.

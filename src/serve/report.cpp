@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <boost/beast/zlib/deflate_stream.hpp>
+#include <map>
+#include <set>
 
 #include "query/commands/profile/job_profile.h"
 #include "query/commands/profile/overview.h"
@@ -13,6 +15,8 @@
 #include "query/commands/why/explain.h"
 #include "query/commands/why/phases.h"
 #include "query/live/catalog.h"
+#include "query/read/spare_cores.h"
+#include "query/steps/derived_steps.h"
 #include "serve/message.h"
 #include "serve/page.h"
 
@@ -34,6 +38,11 @@ constexpr std::size_t kMostReportSteps = 1000;
 constexpr std::size_t kSlowListBytes = 32 * kMostReportSteps;
 
 constexpr std::size_t kLeastBytesForSteps = 1'000'000;
+constexpr std::array<std::string_view, 6> kRankings{"step", "node", "host", "op", "link", "file"};
+// Of those that are explained at once, before it is known whether they fit.
+constexpr std::size_t kStepsToAThread = 8;
+// The lists lead to steps all over the run, and each needs its whole block worked out.
+constexpr std::size_t kBytesOfKeptSteps = std::size_t{256} << 20;
 
 // The file may run its own script, and may ask no server for anything.
 constexpr std::string_view kReportPage = R"(<!doctype html>
@@ -78,29 +87,70 @@ class Report {
                                                           page_script().size())) {}
 
   std::string html() {
+    if (source_.derived) source_.derived->keep_bytes(kBytesOfKeptSteps);
     add_run();
-    add("breakdown", query::breakdown(source_, {}, 48));
-    add_rows("profile?summary=true", query::profile_summary(source_, {}, nodes_));
-    add_rows("components", query::component_list(source_));
-    if (source_.run->mpi) {
-      add_rows("profile?by=component", query::profile_by_component(source_, {}));
-      add_rows("job", query::job_profile(source_));
+    std::map<std::string, Json> main = main_answers();
+    for (const char* question :
+         {"breakdown", "profile?summary=true", "components", "profile?by=component", "job"}) {
+      if (main.contains(question)) add(question, std::move(main[question]));
     }
     std::vector<Generation> later;
-    add_rankings(later);
-    add("heatmap", query::heatmap(source_, {}, 160, kReportCulprits));
-    Json buckets = add("overview", query::overview(source_, {}, 600))["buckets"];
+    add_rankings(main, later);
+    add("heatmap", std::move(main.at("heatmap")));
+    Json buckets = add("overview", std::move(main.at("overview")))["buckets"];
     for (const Json& bucket : buckets) {
       if (bucket["slow"] > 0) steps_.push_back(bucket["slowest"]);
     }
     steps_.insert(steps_.end(), later.begin(), later.end());
-    add_table("profile?by=op", query::profile(source_, By::op, {}, nodes_));
-    add_table("profile?by=node", query::profile(source_, By::node, {}, nodes_));
+    for (const char* question : {"profile?by=op", "profile?by=node"})
+      add_table(question, std::move(main.at(question)));
     add_steps();
     return fmt::format(kReportPage, page_style(), fmt::join(answers_, ",\n"), page_script());
   }
 
  private:
+  using Questions = std::vector<std::pair<std::string, std::function<Json()>>>;
+  struct StepEntries {
+    std::string text;
+    bool is_slow = false;
+  };
+
+  static std::map<std::string, Json> answer_together(const Questions& questions) {
+    std::vector<Json> answers(questions.size());
+    query::on_spare_cores(questions.size(),
+                          [&](std::size_t i) { answers[i] = questions[i].second(); });
+    std::map<std::string, Json> by_question;
+    for (std::size_t i = 0; i < questions.size(); ++i)
+      by_question[questions[i].first] = std::move(answers[i]);
+    return by_question;
+  }
+
+  // Those that depend on no other.
+  [[nodiscard]] std::map<std::string, Json> main_answers() const {
+    const auto rows = query::rows_json;
+    Questions questions{
+        {"breakdown", [&] { return query::breakdown(source_, {}, 48); }},
+        {"profile?summary=true", [&] { return rows(query::profile_summary(source_, {}, nodes_)); }},
+        {"components", [&] { return rows(query::component_list(source_)); }},
+        {"heatmap", [&] { return query::heatmap(source_, {}, 160, kReportCulprits); }},
+        {"overview", [&] { return query::overview(source_, {}, 600); }},
+        {"profile?by=op", [&] { return rows(query::profile(source_, By::op, {}, nodes_)); }},
+        {"profile?by=node", [&] { return rows(query::profile(source_, By::node, {}, nodes_)); }}};
+    if (source_.run->mpi) {
+      questions.emplace_back("profile?by=component",
+                             [&] { return rows(query::profile_by_component(source_, {})); });
+      questions.emplace_back("job", [&] { return rows(query::job_profile(source_)); });
+    }
+    for (const std::string_view by : kRankings) {
+      questions.emplace_back(ranking_question(by), [this, by] {
+        return ranking({.by = query::parse_by(by), .limit = kReportRows});
+      });
+    }
+    return answer_together(questions);
+  }
+
+  static std::string ranking_question(std::string_view by) { return fmt::format("top?by={}", by); }
+
   static std::string entry(std::string_view question, const Json& answer) {
     return fmt::format(R"("{}":"{}")", question, packed(query::dump(answer)));
   }
@@ -112,10 +162,6 @@ class Report {
     return answer;
   }
 
-  void add_rows(std::string_view question, const Listing<Json>& listing) {
-    add(question, query::rows_json(listing));
-  }
-
   void add_run() {
     Listing<Json> runs =
         query::runs(*source_.reader, source_.run->name + "@" + to_hex(source_.run->id));
@@ -124,44 +170,57 @@ class Report {
       runs.items[0]["loops"] =
           source_.log.holds_steps() ? runs.items[0]["barriers"] : Json::array();
     }
-    add_rows("runs", runs);
+    add("runs", query::rows_json(runs));
   }
 
   // Of any number of rows. The page sums them up, so it has all or none.
-  void add_table(std::string_view question, const Listing<Json>& listing) {
+  void add_table(std::string_view question, Json answer) {
     const std::size_t room_bytes = room_bytes_;
-    add_rows(question, listing);
+    add(question, std::move(answer));
     if (room_bytes_ >= kLeastBytesForSteps) return;
     answers_.pop_back();
     room_bytes_ = room_bytes;
   }
 
-  Json ranking(std::string_view question, const query::TopOptions& options) {
+  [[nodiscard]] Json ranking(const query::TopOptions& options) const {
     Json answer = query::ranking_json(query::top({&source_, 1}, options));
     answer["most_rows"] = options.limit;
-    return add(question, std::move(answer))["rows"];
+    return answer;
   }
 
-  void add_rankings(std::vector<Generation>& later) {
+  void add_rankings(const std::map<std::string, Json>& main, std::vector<Generation>& later) {
+    const auto culprits = [&](std::string_view by) {
+      const auto& rows = main.at(ranking_question(by)).at("rows").get_ref<const Json::array_t&>();
+      return std::span(rows).first(by == "step" ? 0 : std::min(rows.size(), kReportCulprits));
+    };
+    Questions questions;
+    for (const std::string_view by : kRankings) {
+      for (const Json& culprit : culprits(by)) {
+        if (auto question = steps_of(by, culprit)) questions.push_back(std::move(*question));
+      }
+    }
+    const std::map<std::string, Json> of_culprits = answer_together(questions);
     const auto want = [&](const Json& rows, std::size_t first) {
       for (std::size_t i = 0; i < rows.size(); ++i) {
         (i < first ? steps_ : later).push_back(rows[i]["generation"]);
       }
     };
-    want(ranking("top?by=step", {.limit = kReportRows}), kFirstSlowSteps);
-    for (const std::string_view by : {"node", "host", "op", "link", "file"}) {
-      const Json rows =
-          ranking(fmt::format("top?by={}", by), {.by = query::parse_by(by), .limit = kReportRows});
-      for (std::size_t i = 0; i < std::min(rows.size(), kReportCulprits); ++i) {
-        steps_.push_back(rows[i]["worst"]["generation"]);
-        if (by != "link" && by != "file") want(steps_of(by, rows[i]), kFirstStepsOfCulprit);
+    for (const std::string_view by : kRankings) {
+      const Json answer = add(ranking_question(by), main.at(ranking_question(by)));
+      if (by == "step") want(answer["rows"], kFirstSlowSteps);
+      for (const Json& culprit : culprits(by)) {
+        steps_.push_back(culprit["worst"]["generation"]);
+        if (const auto asked = steps_of(by, culprit))
+          want(add(asked->first, of_culprits.at(asked->first))["rows"], kFirstStepsOfCulprit);
       }
     }
   }
 
-  Json steps_of(std::string_view by, const Json& culprit) {
+  [[nodiscard]] std::optional<Questions::value_type> steps_of(std::string_view by,
+                                                              const Json& culprit) const {
+    if (by == "link" || by == "file" || (by == "host" && culprit["host"].is_null())) return {};
     query::TopOptions options{.limit = kStepsOfCulprit};
-    std::string question = "top?by=step";
+    std::string question = ranking_question("step");
     const auto field = [&](const char* name) {
       std::string value = query::text_of(culprit[name]);
       question += fmt::format("&{}={}", name, url_encode(value));
@@ -171,30 +230,39 @@ class Report {
       field("node");
       options.filter.node = culprit["node"].get<NodeId>();
     } else if (by == "host") {
-      if (culprit["host"].is_null()) return Json::array();
       options.filter.host = field("host");
     } else {
       options.filter.kind = query::parse_cause_kind(field("kind"));
       if (!culprit["op"].is_null()) options.filter.op = field("op");
     }
-    return ranking(question, options);
+    return {{question, [this, options] { return ranking(options); }}};
+  }
+
+  [[nodiscard]] StepEntries entries_of(Generation step) const {
+    const query::Answer answer = query::why(source_, step);
+    const std::string route = fmt::format("generations/{}/", raw(step));
+    std::string text = entry(route + "explanation", query::explain_json(source_, answer));
+    if (answer.record.step) text += ",\n" + entry(route + "phases", query::phases(source_, step));
+    return {std::move(text), is_slow(answer.record)};
   }
 
   void add_steps() {
-    std::vector<Generation> held;
+    std::set<Generation> seen;
+    std::erase_if(steps_, [&](Generation step) { return !seen.insert(step).second; });
+    steps_.resize(std::min(steps_.size(), kMostReportSteps));
     std::vector<Generation> slow;
-    for (const Generation step : steps_) {
-      if (std::ranges::count(held, step) > 0) continue;
-      const query::Answer answer = query::why(source_, step);
-      const std::string route = fmt::format("generations/{}/", raw(step));
-      std::string text = entry(route + "explanation", query::explain_json(source_, answer));
-      if (answer.record.step) text += ",\n" + entry(route + "phases", query::phases(source_, step));
-      if (text.size() + kSlowListBytes > room_bytes_) break;
-      room_bytes_ -= text.size() + 2;
-      answers_.push_back(std::move(text));
-      held.push_back(step);
-      if (is_slow(answer.record)) slow.push_back(step);
-      if (held.size() == kMostReportSteps) break;
+    std::vector<StepEntries> ahead;  // The next last.
+    for (std::size_t next = 0; next < steps_.size(); ++next, ahead.pop_back()) {
+      if (ahead.empty()) {
+        ahead.resize(std::min(steps_.size() - next, kStepsToAThread * query::reading_threads()));
+        query::on_spare_cores(
+            ahead.size(), [&](std::size_t i) { ahead.rbegin()[i] = entries_of(steps_[next + i]); });
+      }
+      StepEntries& step = ahead.back();
+      if (step.text.size() + kSlowListBytes > room_bytes_) break;
+      room_bytes_ -= step.text.size() + 2;
+      answers_.push_back(std::move(step.text));
+      if (step.is_slow) slow.push_back(steps_[next]);
     }
     std::ranges::sort(slow);
     add("slow", {{"generations", slow}});
@@ -211,6 +279,7 @@ class Report {
 
 std::string report_html(const query::Source& source, const std::optional<NodeSet>& nodes,
                         std::size_t most_bytes) {
+  const Reader::Question question(*source.reader);
   return Report(source, nodes, most_bytes).html();
 }
 
