@@ -177,6 +177,28 @@ TEST(MpiJob, ACommunicatorMadeInEachStepIsOneBarrierWhileAHostIsCutOff) {
   EXPECT_EQ(SoundJob(scenario).ledger.barriers(), 2);
 }
 
+TEST(MpiJob, ANewNameInEachStepMakesNoMoreBarriersAfterAThousandOrSo) {
+  const auto barriers_after = [](std::uint32_t steps) {
+    Scenario scenario{.ranks = 2, .splits = {{1, false, "solver-", true}}, .steps = steps};
+    for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+      scenario.step.push_back({verb, 500 * kMicro, 1});
+    const Execution execution(scenario);
+    Ledger ledger;
+    EXPECT_TRUE(Job(execution, ledger).finish());
+    std::size_t saved = 0;
+    std::size_t named = 0;
+    for (const auto& [id, log] : ledger.logs()) {
+      saved += log.records.size();
+      named += log.info.name.starts_with("solver-") ? 1 : 0;
+    }
+    EXPECT_EQ(saved, steps);
+    EXPECT_GE(named, 1'000U);
+    EXPECT_EQ(ledger.breaches(), 0U);
+    return ledger.barriers();
+  };
+  EXPECT_EQ(barriers_after(4'000), barriers_after(2'000));
+}
+
 TEST(MpiJob, ARankThatHoldsAGenerationIsNamedMeanwhile) {
   Scenario scenario = solver(200);
   scenario.ranks = 32;

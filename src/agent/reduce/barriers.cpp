@@ -5,9 +5,15 @@
 namespace lastin::agent {
 namespace {
 
+// Each is a barrier until the job ends, which takes its root about 8 kB and each reader 2.
+constexpr std::size_t kMostFreedNamesOfPlace = 1'000;
+
+std::uint64_t place_of(const Communicator& communicator) {
+  return timeline::mixed(communicator.site, communicator.reduction.group()->hash);
+}
+
 std::uint64_t key_of(const Communicator& communicator) {
-  return timeline::mixed(timeline::mixed(communicator.site, communicator.reduction.group()->hash),
-                         hash_name(communicator.own_name));
+  return timeline::mixed(place_of(communicator), hash_name(communicator.own_name));
 }
 
 // Several that are made at one go, and used one after the other, are not.
@@ -85,8 +91,15 @@ void Barriers::vacate(Barrier& barrier, BarrierUse use) {
   vacant_.emplace(barrier.identity->key, &barrier);
 }
 
+bool Barriers::has_one_name_too_many(const Communicator& communicator) const {
+  const auto freed = freed_names_.find(place_of(communicator));
+  return freed != freed_names_.end() && freed->second.size() >= kMostFreedNamesOfPlace &&
+         !names_.is_claimed(key_of(communicator));
+}
+
 void Barriers::on_named(Communicator& communicator) {
   if (communicator.recalled) return;
+  if (has_one_name_too_many(communicator)) communicator.own_name.clear();
   // It was bound only so that `status` could say who is missing from its first generation.
   if (communicator.barrier != nullptr &&
       communicator.barrier->identity->key != key_of(communicator)) {
@@ -176,6 +189,10 @@ void Barriers::on_finished(const Communicator& communicator) {
   numbering_.on_finished(communicator.id);
   Barrier& barrier = *communicator.barrier;
   if (barrier.use->holder != communicator.id) return;  // It had finished in an earlier epoch too.
+  if (!barrier.identity->own_name.empty()) {
+    std::set<std::uint64_t>& freed = freed_names_[place_of(communicator)];
+    if (freed.size() < kMostFreedNamesOfPlace) freed.insert(barrier.identity->key);
+  }
   const std::uint64_t generations =
       communicator.strands ? communicator.strands->entered() : *communicator.generations;
   vacate(barrier, {barrier.use->id,

@@ -3,9 +3,11 @@
 // A communicator that is made and freed again and again at one place is one barrier. The old one
 // may be freed after the new one is made, if that is not used before. Only the root decides that,
 // by its lowest member's calls, so ranks need not agree on where or when they free.
+// Under another name it is another barrier, until its place has freed a thousand names.
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "agent/facts/fact_recorder.h"
 #include "agent/recovery.h"
@@ -81,6 +83,7 @@ class Barriers {
 
  private:
   Barrier& add(const BarrierIdentity& identity);
+  [[nodiscard]] bool has_one_name_too_many(const Communicator& communicator) const;
   void vacate(Barrier& barrier, BarrierUse use);
   void drop_unrecorded(Barrier& barrier);
   ColumnRecorder& walked(BarrierId barrier);
@@ -99,7 +102,8 @@ class Barriers {
   WalkBudget budget_;
   RunTime began_;
   std::map<BarrierId, Barrier> barriers_;
-  std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.
+  std::multimap<std::uint64_t, Barrier*> vacant_;                 // By key.
+  std::map<std::uint64_t, std::set<std::uint64_t>> freed_names_;  // Keys, by place.
   std::vector<Barrier*> unnamed_;
   std::map<std::string, Barrier*, std::less<>> opened_;  // By name.
   std::map<BarrierId, ColumnRecorder*> active_;

@@ -24,6 +24,7 @@ class NameRegistry {
   // What was granted in earlier epochs is in `redo`, and stands.
   NameRegistry(Post& post, Placement& placement, const RunClock& clock, RedoLog& redo);
 
+  [[nodiscard]] bool is_claimed(std::uint64_t key) const { return grants_.contains(key); }
   // On a root. Claims with one key are one claim.
   void claim(std::uint64_t key, const std::string& name, std::uint64_t named_ticks,
              NodeId lowest_member);
