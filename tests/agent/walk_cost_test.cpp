@@ -133,6 +133,31 @@ TEST(WalkCost, OfASurveyDoesNotGrowWithHosts) {
   EXPECT_LT(datagrams_for_a_delay(128), 180);
 }
 
+// Each host has a communicator, whose walks all cross a sum over the world that outlasts its last
+// entry. In some of those a rank is stopped.
+TEST(WalkCost, OfAHostDoesNotGrowWithOtherHostsCommunicators) {
+  const auto datagrams_of_a_host = [](std::uint32_t hosts) {
+    Scenario scenario{.ranks = 2 * hosts,
+                      .ranks_per_host = 2,
+                      .splits = {{hosts}},
+                      .prologue = {{Verb::split, 10 * kMicro, 1}},
+                      .step = {{Verb::allreduce, 50 * kMilli, 1}, {Verb::allreduce, 50 * kMilli}},
+                      .steps = 26,
+                      .fabric_ns = 1'500 * kMicro};
+    for (std::uint32_t step = 16; step < 24; step += 2) {
+      scenario.delays.push_back(
+          {2 + 2 * step, 5 * step % scenario.ranks, DelayKind::stopped_entering, 20 * kMilli});
+    }
+    const CountedJob job(scenario);
+    EXPECT_GE(job.findings.named, scenario.delays.size());
+    EXPECT_EQ(job.findings.named, job.findings.held_up);
+    const double each = job.in_a_second(job.datagrams) / hosts;
+    RecordProperty(std::to_string(hosts), static_cast<int>(each));
+    return each;
+  };
+  EXPECT_LT(datagrams_of_a_host(96), 1.5 * datagrams_of_a_host(24));
+}
+
 // For its instructions. Generations are so long that all are walked.
 TEST(WalkCost, OfOneHost) {
   const HaloGrid grid{.halos = 110, .sums = 100};

@@ -1,5 +1,6 @@
 // How walks share a survey of many agents. Every sub-communicator has walks of its own, and all of
 // them cross the world's collectives. If each asked every agent, that would grow by the square.
+#include <bit>
 #include <utility>
 
 #include "agent/walk/survey.h"
@@ -25,6 +26,16 @@ bool settles(const Answer::Lead& last, const Question& question, const Stretch& 
   return question.to <= looked_until && time <= question.aim + question.error_ns;
 }
 
+// At least three quarters of that time. Members wait from the same release for different lengths,
+// which this makes into four for each doubling.
+std::pair<RunTime, RunTime> shared_time(RunTime from, RunTime to) {
+  const auto fourth_ns =
+      static_cast<Nanos>(std::bit_floor(static_cast<std::uint64_t>(to - from)) / 4);
+  const Nanos step_ns = std::max<Nanos>(fourth_ns / 8, 1);
+  const RunTime start{(from.ns + step_ns - 1) / step_ns * step_ns};
+  return {start, start + (to - start) / std::max<Nanos>(fourth_ns, 1) * fourth_ns};
+}
+
 }  // namespace
 
 void Surveys::ask(const Question& question, const Stretch& call, Done done) {
@@ -33,8 +44,11 @@ void Surveys::ask(const Question& question, const Stretch& call, Done done) {
                     awaited.group->agents.size() >= kLeastAgentsToShare;
   if (question.about == About::peers)
     return wide ? share(question, std::move(done)) : ask_peers(question, std::move(done));
-  if (!wide || question.about != About::posts || awaited.action != timeline::Action::collective ||
-      awaited.key == kAnyCollective)
+  const bool is_common =
+      wide && awaited.action == timeline::Action::collective && awaited.key != kAnyCollective;
+  if (is_common && question.about == About::pauses && question.from < question.to)
+    return ask_likeliest(question, std::move(done));
+  if (!is_common || question.about != About::posts)
     return ask(question, others(question), std::move(done));
 
   const RunTime until = std::min(call.to + kLeavingNs, std::max(call.to, clock_.horizon()));
@@ -60,11 +74,35 @@ void Surveys::ask(const Question& question, const Stretch& call, Done done) {
         });
 }
 
+void Surveys::ask_likeliest(const Question& question, Done done) {
+  const auto [from, to] = shared_time(question.from, question.to);
+  share(
+      {About::likeliest_pauses, question.waiter, from, to, to, question.error_ns, question.awaited},
+      [this, question, done = std::move(done)](const Answer& shared) {
+        std::vector<NodeId> agents;
+        for (const Answer::Pause& pause : shared.pauses) {
+          const NodeId agent = placement_.agent_of(pause.rank);
+          if (agent != placement_.self() && std::ranges::count(agents, agent) == 0)
+            agents.push_back(agent);
+        }
+        Answer of_rest = shared;
+        of_rest.pauses.clear();
+        const auto add_rest = [of_rest, done](Answer own) {
+          own.add(of_rest);
+          done(own);
+        };
+        agents.empty() ? add_rest(answer(question)) : ask(question, agents, add_rest);
+      });
+}
+
 void Surveys::share(Question question, Done done) {
   const Question::Awaited& awaited = question.awaited.front();
   const bool of_peers = question.about == About::peers;
-  const Subject subject = of_peers ? Subject{nullptr, raw(question.waiter), question.from}
-                                   : Subject{awaited.group, awaited.key, {}};
+  const bool of_pauses = question.about == About::likeliest_pauses;
+  const Subject subject = of_peers ? Subject{nullptr, raw(question.waiter), question.from, {}}
+                          : of_pauses
+                              ? Subject{awaited.group, awaited.key, question.from, question.to}
+                              : Subject{awaited.group, awaited.key, {}, {}};
   const auto [place, added] = shared_.try_emplace(subject);
   if (added) place->second = std::make_shared<Shared>();
   const std::shared_ptr<Shared> shared = place->second;
@@ -82,7 +120,7 @@ void Surveys::share(Question question, Done done) {
   };
   if (of_peers) return ask_peers(question, keep);
   if (const auto& parent = awaited.group->parent) return ask(question, {&*parent, 1}, keep);
-  question.about = About::entries;
+  question.about = of_pauses ? About::members_pauses : About::entries;
   ask(question, others(question), keep);
 }
 
