@@ -53,6 +53,29 @@ class LikeSteps {
   std::optional<Source> single_;
 };
 
+struct OpenedRun {
+  bool closed = false;
+  std::string doubt;
+  std::optional<Source> source;
+  std::exception_ptr failure;  // Or else why it has none.
+};
+
+// Each with a copy of `open`, which may have a state.
+std::vector<OpenedRun> open_together(Reader& reader, std::span<const Run> runs,
+                                     const OpenJob& open) {
+  std::vector<OpenedRun> opened(runs.size());
+  on_spare_cores(runs.size(), [&](std::size_t i) {
+    opened[i].closed = is_closed(reader, runs[i], opened[i].doubt);
+    try {
+      const OpenJob own = open;  // NOLINT(performance-unnecessary-copy-initialization)
+      opened[i].source = own(full_name(runs[i].info));
+    } catch (const NotFound&) {
+      opened[i].failure = std::current_exception();
+    }
+  });
+  return opened;
+}
+
 void leave_out(Experiment& experiment, const std::string& why, auto is_odd) {
   std::erase_if(experiment.jobs, [&](const ExperimentJob& job) {
     if (!is_odd(job)) return false;
@@ -145,11 +168,15 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
   std::string shift_doubt;
   std::string refusal;  // With its advice.
   LikeSteps like(choice);
+  const std::vector<OpenedRun> all_opened = open_together(reader, runs, open);
   for (const Run& run : runs) {
+    const OpenedRun& opened = all_opened[&run - runs.data()];
     earlier_doubt = experiment.doubt;
-    const bool closed = is_closed(reader, run, experiment.doubt);
+    if (experiment.doubt.empty()) experiment.doubt = opened.doubt;
+    const bool closed = opened.closed;
     try {
-      const Source source = like.in_run_of(open(full_name(run.info)));
+      if (!opened.source) std::rethrow_exception(opened.failure);
+      const Source source = like.in_run_of(*opened.source);
       const Window window = resolve(source, {});
       if (experiment.doubt.empty()) experiment.doubt = window.doubt;
       if (window.all.empty()) throw NotFound("it has no steps");

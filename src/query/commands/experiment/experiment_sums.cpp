@@ -146,32 +146,62 @@ void renumber_step(Json& step, const ExperimentJob& job) {
   if (!job.number_doubt().empty()) step.emplace("number_doubt", job.number_doubt());
 }
 
+// Calls take(job, ask(job, its range)) for the jobs in order, and asks about several at once.
+void each_answer(const Experiment& experiment, Range range, auto ask, auto take) {
+  // A ranking's tables grow with the job's nodes.
+  constexpr std::uint32_t kMostNodesAtOnce = 8'192;
+  constexpr std::size_t kMostJobsAtOnce = 64;
+  const auto parts = experiment.parts(range);
+  for (std::span rest(parts); !rest.empty();) {
+    std::size_t count = 1;
+    for (std::uint32_t nodes = rest[0].first->source.run->nodes;
+         count < std::min(rest.size(), kMostJobsAtOnce); ++count) {
+      if ((nodes += rest[count].first->source.run->nodes) > kMostNodesAtOnce) break;
+    }
+    std::vector<decltype(ask(experiment.jobs[0], range))> answers(count);
+    on_spare_cores(count, [&](std::size_t i) { answers[i] = ask(*rest[i].first, rest[i].second); });
+    for (std::size_t i = 0; i < count; ++i) take(*rest[i].first, std::move(answers[i]));
+    rest = rest.subspan(count);
+  }
+}
+
 // A job may lack the node, host or op that is asked for. It is a mistake only if all do.
-Ranking slowest_of_jobs(const Experiment& experiment, TopOptions options) {
-  Ranking result;
-  result.doubt = experiment.doubt;
-  std::vector<std::pair<Nanos, Json>> scored;
-  const auto parts = experiment.parts(options.range);
-  std::size_t refusals = 0;
-  for (const auto& [job, range] : parts) {
-    options.range = range;
+Ranking slowest_of_jobs(const Experiment& experiment, const TopOptions& options) {
+  using Scored = std::vector<std::pair<Nanos, Json>>;
+  struct OfJob {
+    Scored scored;
+    std::string doubt;
+    std::exception_ptr refusal;
+  };
+  const auto ask = [&](const ExperimentJob& job, Range range) -> OfJob {
     Ranking one;
     try {
-      one = top({&job->source, 1}, options);
+      one = top({&job.source, 1}, {options.by, range, options.filter, options.limit});
     } catch (const BadInput&) {
-      if (!options.filter.any() || ++refusals == parts.size()) throw;
+      if (!options.filter.any()) throw;
+      return {.refusal = std::current_exception()};
     }
-    if (result.doubt.empty()) result.doubt = one.doubt;
+    Scored steps;
     for (Json& row : one.items) {
       const Nanos score_ns = options.filter.any()
                                  ? row["cause"]["excess_ns"].get<Nanos>()
-                                 : beyond_usual_ns(why(job->source, row["generation"]).record);
-      renumber_step(row, *job);
-      scored.emplace_back(score_ns, std::move(row));
+                                 : beyond_usual_ns(why(job.source, row["generation"]).record);
+      renumber_step(row, job);
+      steps.emplace_back(score_ns, std::move(row));
     }
+    return {std::move(steps), one.doubt};
+  };
+  Ranking result;
+  result.doubt = experiment.doubt;
+  Scored scored;
+  std::size_t unrefused = experiment.parts(options.range).size();
+  each_answer(experiment, options.range, ask, [&](const ExperimentJob& /*job*/, OfJob one) {
+    if (one.refusal && --unrefused == 0) std::rethrow_exception(one.refusal);
+    if (result.doubt.empty()) result.doubt = one.doubt;
+    std::ranges::move(one.scored, std::back_inserter(scored));
     std::ranges::stable_sort(scored, std::greater(), [](const auto& step) { return step.first; });
     scored.resize(std::min(scored.size(), options.limit));
-  }
+  });
   for (auto& [score_ns, row] : scored) result.items.push_back(std::move(row));
   return result;
 }
@@ -244,12 +274,15 @@ Ranking experiment_top(const Experiment& experiment, const TopOptions& options) 
   Subjects subjects(experiment);
   Cell all_steps;
   std::optional<std::string> shared_host;
-  for (const auto& [job, range] : experiment.parts(options.range)) {
-    const Source& source = job->source;
+  const auto ask = [&](const ExperimentJob& job, Range range) {
+    const Source& source = job.source;
     Ranking one = top({&source, 1}, {options.by, range, options.filter, kMaxTopRows});
-    const Cell steps = sum_span(source, resolve(source, range).settled, Detail::without_chains,
-                                SummaryPart::cells_and_ops)
-                           .steps;
+    const SpanSums sums = sum_span(source, resolve(source, range).settled, Detail::without_chains,
+                                   SummaryPart::cells_and_ops);
+    return std::pair(std::move(one), sums.steps);
+  };
+  const auto take = [&](const ExperimentJob& job, std::pair<Ranking, Cell> answer) {
+    auto& [one, steps] = answer;
     all_steps.saved += steps.saved;
     all_steps.total_ns = add_times(all_steps.total_ns, steps.total_ns);
     result.uncharged_ns = add_times(result.uncharged_ns, one.uncharged_ns);
@@ -261,11 +294,12 @@ Ranking experiment_top(const Experiment& experiment, const TopOptions& options) 
     for (Json& row : one.items) {
       row["led_jobs"] = &row == one.items.data() ? 1 : 0;
       for (const char* field : {"first", "last"})
-        row[field] = row[field].get<Generation>() + job->shift;
-      renumber_step(row["worst"], *job);
+        row[field] = row[field].get<Generation>() + job.shift;
+      renumber_step(row["worst"], job);
     }
-    subjects.add(*job, {std::move(one.items), one.doubt});
-  }
+    subjects.add(job, {std::move(one.items), one.doubt});
+  };
+  each_answer(experiment, options.range, ask, take);
   result.doubt = subjects.doubt;
   result.shared_host = shared_host.value_or("");
   std::ranges::stable_sort(subjects.all, std::greater(),
