@@ -42,9 +42,28 @@ An ended job's folder was looked at anew for each of about 35 requests that make
 Only a job with a note, whose collectors have ended and whose files are whole, is treated so. `runs` then opens 34 files for each run. Half of those are folders, opened so that NFS shows new names.
 The floor is nine: the folder twice, its manifest, and each collector's rows and footprint. Reaching it needs one listing to stand for all of `JobFolder`'s looks, which was not tried.
 
+## What it gains
+
+Seconds on 32 idle cores of a virtual machine, by `python3 -m bench.many_readers`, in three runs that took turns with the version before. That was timed only where it has figures.
+
+| | Before | After | CPU after |
+| --- | --- | --- | --- |
+| Twelve readers open the overview | 33.5, 36.1, 38.9 | 2.1, 2.4, 2.1 | |
+| The view of ranks; of hosts | | 1.8 to 2.0; 1.8 to 2.2 | |
+| Of links; of files | | 1.1 to 1.3; 0.1 | |
+| Of time | | 2.8, 3.4, 3.4 | |
+| `report` | | 3.6, 4.6, 4.1 | 44 to 52 |
+| A night's first `top` | 0.85, 0.88, 1.01, with 14 to 16 of CPU | 0.73, 0.86, 0.96 | 9.5 to 11.2 |
+| The first `top` of 48 hours | | 5.9, 5.6, 4.8 | 80 to 91 |
+| Then `top --by file` | | 0.4 | 0.4 |
+| `top` of 1,000 jobs in one folder's databases; by host | | 6.3 to 6.8; 28 to 29 | The same |
+
+The last row showed that a chain's jobs were still read one after another. They are now opened and ranked on all cores, which was timed only on a busy machine.
+There, the report of a solver's 564,000 generations took 2.3 s where it had taken 8.7, before its phases were made cheaper.
+
 ## What is left
 
 - Each step of a run is still worked out once for the first `top`, at 12 us. A fifth of that is `malloc` and copies of records in `StepBuilder` and `CutParts`.
 - Rankings by rank, host and op, the heat map and the profile each judge the same path against the same totals. One `Standing` for a source and range would serve all.
-- The jobs of a chain are read one after another.
+- `profile`, `runs` and `export` of a chain read its jobs one after another.
 - A killed job's folder gets one added file for each log that lacks a copy, and each later look lists them all.
