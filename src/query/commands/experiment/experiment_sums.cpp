@@ -281,7 +281,7 @@ Ranking experiment_top(const Experiment& experiment, const TopOptions& options) 
                                    SummaryPart::cells_and_ops);
     return std::pair(std::move(one), sums.steps);
   };
-  const auto take = [&](const ExperimentJob& job, std::pair<Ranking, Cell> answer) {
+  const auto take = [&](const ExperimentJob& job, std::pair<Ranking, Cell>&& answer) {
     auto& [one, steps] = answer;
     all_steps.saved += steps.saved;
     all_steps.total_ns = add_times(all_steps.total_ns, steps.total_ns);
