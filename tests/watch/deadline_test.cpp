@@ -98,6 +98,15 @@ TEST_F(Alarms, AreSetOnceForALongOpAndItsExchange) {
   EXPECT_TRUE(work(2'400) || wait(5 * kMs)) << "and still ring after it";
 }
 
+TEST_F(Alarms, AreSetOnceForThemAlsoWhileLooksAreOverBudget) {
+  for (int step = 0; step < 1'000; ++step) {
+    fake->budget.spend(fake->now, 20 * kMs);
+    work(2'400 + up_to(50));
+    wait(20);
+  }
+  EXPECT_LE(fake->alarms_set, 1'050);
+}
+
 TEST_F(Alarms, ArePushedBackAtTheMomentsOfTheRunsClock) {
   fake->chores.set(777, 8 * kMs);
   work(10);

@@ -501,10 +501,14 @@ void take_back_signal_stack(std::uint16_t lane) {
 void on_progress(std::uint16_t lane) {
   if (!may_use_signal()) return;
   LaneSignal& own = signaller.lanes[lane];
-  if (const int timer = own.timer.exchange(0)) set_timer(timer - 1, kNever);
+  if (own.timer != 0) {
+    const int saved = errno;
+    if (const int timer = own.timer.exchange(0)) set_timer(timer - 1, kNever);
+    errno = saved;
+  }
   // A handler may have jumped out of a call that sleeps.
-  leave_sleepers();
-  sleeper.resuming = false;
+  if (sleeper.in_call) leave_sleepers();
+  if (sleeper.resuming) sleeper.resuming = false;
   note_own_mask();
 }
 

@@ -21,7 +21,8 @@ bool may_use_signal();
 // keeps that.
 void lend_signal_stack(std::uint16_t lane);
 void take_back_signal_stack(std::uint16_t lane);
-// On the lane's own thread, which has gone on: it is to get no signal for what is past.
+// On the lane's own thread, which has gone on: it is to get no signal for what is past. It keeps
+// errno.
 void on_progress(std::uint16_t lane);
 
 // The thread has a signal stack of that size, or is about to. If that is too small, it is sampled

@@ -11,6 +11,7 @@
 
 #include "base/start.h"
 #include "os/above_standard.h"
+#include "os/direct_call.h"
 #include "probe/watch/own_threads.h"
 #include "probe/watch/sampler.h"
 #include "probe/watch/timer_signal.h"
@@ -221,9 +222,9 @@ void remove_thread(std::uint16_t lane) {
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {
   const std::uint64_t ms = watchdog.setup.ticks_per_ms;
   const std::uint64_t in_us = (1'000 * in_ticks + ms - 1) / ms;
-  const itimerspec setting{
+  itimerspec setting{
       {}, {static_cast<time_t>(in_us / 1'000'000), static_cast<long>(in_us % 1'000'000 * 1'000)}};
-  timerfd_settime(watchdog.by_lane[lane].timer - 1, 0, &setting, nullptr);
+  direct_call(SYS_timerfd_settime, watchdog.by_lane[lane].timer - 1, nullptr, &setting);
 }
 
 const LookBudget& look_budget() { return watchdog.budget; }

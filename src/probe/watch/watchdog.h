@@ -31,7 +31,7 @@ bool when_closed(int socket, void (*react)());
 // For Deadline. `progress` is never destroyed. False if the calling thread cannot be watched.
 bool add_thread(std::uint16_t lane, const Progress& progress);
 void remove_thread(std::uint16_t lane);
-// 0 turns it off.
+// 0 turns it off. It keeps errno.
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks);
 std::uint64_t ticks_per_ms();
 const LookBudget& look_budget();
