@@ -1,6 +1,6 @@
 # A node that shares its core pays a walk of the page tables for each page of code that it runs
 # after a wake-up (journal/crowded-hosts.md). Whatever links `lastin_hot_code` has the functions of
-# hot_code.txt in one run of pages.
+# hot_code.txt in one run of pages, together with their tables and constants.
 set(names_file ${CMAKE_CURRENT_LIST_DIR}/hot_code.txt)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${names_file})
 file(STRINGS ${names_file} lines REGEX "^[^#]")
@@ -17,7 +17,11 @@ foreach(name IN LISTS names)
       string(APPEND name ${length}${part})
     endforeach()
   endif()
-  string(APPEND rules "    *(.text._Z*${name}* .text.hot._Z*${name}*)\n")
+  string(APPEND rules "    *(.text._Z*${name}* .text.hot._Z*${name}* .rodata._Z*${name}*)\n")
+endforeach()
+# The compiler pools numbers by file, and the linker would spread these few among the program's.
+foreach(component IN ITEMS clock record arrival blame inband net job tasks)
+  string(APPEND rules "    *liblastin_${component}.a:(.rodata.cst*)\n")
 endforeach()
 
 set(script ${PROJECT_BINARY_DIR}/hot_code.ld)
