@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/bounded_writer.h"
+
 namespace lastin {
 namespace {
 
@@ -38,7 +40,15 @@ std::size_t common_words(std::string_view a, std::string_view b) {
 // walk need not go through them to reach one of those.
 std::size_t size_class(Nanos excess_ns) { return excess_ns >= kMilli ? 0 : 1; }
 
-void encode_loss(const Loss& loss, ByteWriter& out) {
+void encode_stall(const Stall& stall, auto& out) {
+  out.id(stall.kind);
+  out.id(stall.node);
+  out.id(stall.peer);
+  out.zigzag(stall.duration_ns);
+  out.zigzag(stall.typical_ns);
+}
+
+void encode_loss(const Loss& loss, auto& out) {
   out.varint(loss.count);
   if (loss.count == 0) return;
   out.zigzag(loss.excess_ns);
@@ -54,9 +64,9 @@ Loss decode_loss(ByteReader& in) {
 }
 
 // An op's peer is its node, so its number takes that place.
-void encode_culprit(const Outlier& outlier, ByteWriter& out) {
+void encode_culprit(const Outlier& outlier, auto& out) {
   const Stall& what = outlier.what;
-  if (what.kind != CauseKind::op) return encode(what, out);
+  if (what.kind != CauseKind::op) return encode_stall(what, out);
   out.id(what.kind);
   out.id(what.node);
   out.varint(outlier.number);
@@ -166,45 +176,48 @@ bool may_be_needed(const Outlier& outlier, const HotVector<Outlier>& list,
 
 }  // namespace
 
-void encode(const Stall& stall, ByteWriter& out) {
-  out.id(stall.kind);
-  out.id(stall.node);
-  out.id(stall.peer);
-  out.zigzag(stall.duration_ns);
-  out.zigzag(stall.typical_ns);
-}
+void encode(const Stall& stall, ByteWriter& out) { encode_stall(stall, out); }
 
 Stall decode_stall(ByteReader& in) {
   return {in.id(CauseKind::relay), in.node(), in.node(), in.span_ns(), in.span_ns()};
 }
 
 [[gnu::hot]] void Stalls::add(const Stall& stall) {
-  const auto rival = std::ranges::find_if(stalls_, [&](const Stall& one) {
+  const auto is_rival = [&](const Stall& one) {
     return one.kind == stall.kind && ((one.node == stall.node && one.peer == stall.peer) ||
                                       std::min(excess_ns(one), excess_ns(stall)) < kMilli);
-  });
-  if (rival == stalls_.end()) {
-    stalls_.push_back(stall);
+  };
+  if (all().empty()) return void(stalls_ = stall);
+  if (Stall* const only = std::get_if<Stall>(&stalls_)) {
+    if (!is_rival(*only)) return void(stalls_ = Several{*only, stall});
+    if (excess_ns(stall) > excess_ns(*only)) *only = stall;
+    return;
+  }
+  auto& several = std::get<Several>(stalls_);
+  const auto rival = std::ranges::find_if(several, is_rival);
+  if (rival == several.end()) {
+    several.push_back(stall);
   } else if (excess_ns(stall) > excess_ns(*rival)) {
     *rival = stall;
   }
-  while (stalls_.size() > 2 && !fits())
-    stalls_.erase(std::ranges::min_element(stalls_, {}, excess_ns));
+  while (several.size() > 2 && !fits())
+    several.erase(std::ranges::min_element(several, {}, excess_ns));
 }
 
 bool Stalls::fits() const {
-  ByteWriter out;
-  encode(out);
-  return out.size() <= kMaxBytes;
+  BoundedWriter<kMaxBytes> out;
+  out.varint(all().size());
+  for (const Stall& stall : all()) encode_stall(stall, out);
+  return out.fits();
 }
 
 [[gnu::hot]] void Stalls::add(const Stalls& others) {
-  for (const Stall& stall : others.stalls_) add(stall);
+  for (const Stall& stall : others.all()) add(stall);
 }
 
 void Stalls::encode(ByteWriter& out) const {
-  out.varint(stalls_.size());
-  for (const Stall& stall : stalls_) lastin::encode(stall, out);
+  out.varint(all().size());
+  for (const Stall& stall : all()) lastin::encode(stall, out);
 }
 
 Stalls Stalls::decode(ByteReader& in) {
@@ -240,8 +253,9 @@ Outlier Outlier::after(Nanos at_ns) const {
   return part;
 }
 
-void PathSummary::Contents::encode(ByteWriter& out) const {
-  out.clear();
+std::optional<SharedBytes> PathSummary::Contents::encode() const {
+  if (outliers.size() > kMaxOutliers) return std::nullopt;
+  BoundedWriter<kMaxBytes> out;
   for (const Loss& loss : losses) encode_loss(loss, out);
   PathPosition previous;
   for (const Outlier& one : outliers) {
@@ -255,6 +269,8 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
     out.zigzag(one.earlier_excess_ns);
     out.zigzag(one.span_ns);
   }
+  if (!out.fits()) return std::nullopt;
+  return SharedBytes(out.view());
 }
 
 PathSummary::Contents PathSummary::Contents::decode(std::string_view bytes) try {
@@ -311,10 +327,9 @@ void PathSummary::Contents::shrink(const GenerationStarts& starts, Evictions* ev
 }
 
 SharedBytes PathSummary::Contents::fit(const GenerationStarts& starts, Evictions* evictions) {
-  ByteWriter out;
-  out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
-  for (encode(out); out.size() > kMaxBytes; encode(out)) shrink(starts, evictions);
-  return SharedBytes(out.view());
+  for (;; shrink(starts, evictions)) {
+    if (std::optional<SharedBytes> bytes = encode()) return std::move(*bytes);
+  }
 }
 
 std::vector<Outlier> PathSummary::outliers() const {
@@ -351,7 +366,6 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
     const bool stale = !starts.some_unknown && !starts.empty() && *starts.begin() >= loss.at_ns;
     if (excess_ns(outlier.what) >= loss.excess_ns || stale) loss = {};
   }
-  if (all.outliers.size() > kMaxOutliers) all.shrink(starts, evictions);
   outliers_ = all.fit(starts, evictions);
 }
 
@@ -363,12 +377,11 @@ void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, 
     const auto later = [&](const Outlier& one) { return one.end.at_ns > back.end.at_ns; };
     list.insert(std::ranges::find_if(list, later), back);
   }
-  ByteWriter out;
-  for (all.encode(out); list.size() > kMaxOutliers || out.size() > kMaxBytes; all.encode(out)) {
+  while (true) {
+    if (std::optional<SharedBytes> bytes = all.encode()) return void(outliers_ = std::move(*bytes));
     list.erase(std::ranges::min_element(
         list, {}, [&](const Outlier& one) { return excess_after_ns(one, since_ns); }));
   }
-  outliers_ = SharedBytes(out.view());
 }
 
 void PathSummary::recall(const Evictions& evictions, Nanos since_ns) {

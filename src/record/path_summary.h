@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/bytes.h"
@@ -33,7 +34,11 @@ class Stalls {
  public:
   void add(const Stall& stall);
   void add(const Stalls& others);
-  [[nodiscard]] std::span<const Stall> all() const { return stalls_; }
+  [[nodiscard]] std::span<const Stall> all() const {
+    if (const Stall* only = std::get_if<Stall>(&stalls_)) return {only, 1};
+    if (const Several* several = std::get_if<Several>(&stalls_)) return *several;
+    return {};
+  }
   void encode(ByteWriter& out) const;
   static Stalls decode(ByteReader& in);
 
@@ -41,9 +46,12 @@ class Stalls {
   // What two can take at most. The C API has room for no more.
   static constexpr std::size_t kMaxBytes = 51;
 
+  using Several = std::vector<Stall, SlotAllocator<Stall>>;
+
   [[nodiscard]] bool fits() const;
 
-  std::vector<Stall, SlotAllocator<Stall>> stalls_;
+  // A crowded node has one in most steps, and a slot for each copy of it would be a cold page.
+  std::variant<std::monostate, Stall, Several> stalls_;
 };
 
 // A place on a path: how many ops, how much time, and how much of that beyond the typical, lie
@@ -185,7 +193,8 @@ class PathSummary {
     void shrink(const GenerationStarts& starts, Evictions* evictions);
     // Shrinks until its encoding fits, and returns that.
     SharedBytes fit(const GenerationStarts& starts, Evictions* evictions);
-    void encode(ByteWriter& out) const;
+    // Nothing if it is too long.
+    [[nodiscard]] std::optional<SharedBytes> encode() const;
     static Contents decode(std::string_view bytes);
   };
 
