@@ -11,6 +11,8 @@ namespace {
 
 // Of its first members, which every run needs.
 constexpr std::size_t kUsualKindBytes = 304;
+// In the hot heap they save each op a page, but thousands must not crowd the events out.
+constexpr std::size_t kMostHotKinds = 24;
 
 // Of an unusual run that its kind has yet to count.
 Outlier outlier_of(const RingEntry& run, const PathPosition& end, NodeId node) {
@@ -67,19 +69,25 @@ Kind& Tracer::kind(std::string_view name, std::string_view source) {
 }
 
 Kind& Tracer::kind(KindId id, const Label& label) {
-  const auto [entry, fresh] = seldom_->kinds.try_emplace(id, id, label, typicals_, self_);
-  if (fresh) names_.define(raw(id), label);
-  return entry->second;
+  auto& kinds = seldom_->kinds;
+  if (const auto found = kinds.find(id); found != kinds.end()) return *found->second;
+  const std::shared_ptr<Kind> fresh =
+      kinds.size() < kMostHotKinds
+          ? std::allocate_shared<Kind>(HotAllocator<Kind>(), id, label, typicals_, self_)
+          : std::make_shared<Kind>(id, label, typicals_, self_);
+  kinds.emplace(id, fresh);
+  names_.define(raw(id), label);
+  return *fresh;
 }
 
 const Kind* Tracer::find_kind(KindId id) const {
   const auto found = seldom_->kinds.find(id);
-  return found == seldom_->kinds.end() ? nullptr : &found->second;
+  return found == seldom_->kinds.end() ? nullptr : found->second.get();
 }
 
 Kind* Tracer::kind_ended_by(const Origin& origin) {
   const RingEntry* entry = origin.ends_op() ? ring_.find(origin.release.from.op) : nullptr;
-  return entry != nullptr ? &seldom_->kinds.at(entry->kind->id) : nullptr;
+  return entry != nullptr ? seldom_->kinds.at(entry->kind->id).get() : nullptr;
 }
 
 Kind& Tracer::unjudged(std::string_view name) {
@@ -312,7 +320,8 @@ std::optional<Outlier> Tracer::unended_run(const Kind& kind, LocalTime now) cons
 }
 
 void Tracer::take_totals(TotalsWindow& window) {
-  for (auto& [id, kind] : seldom_->kinds) {
+  for (const auto& [id, held] : seldom_->kinds) {
+    Kind& kind = *held;
     if (kind.totals.runs == 0) continue;
     OpTotals& row = window.rows.emplace_back(std::exchange(kind.totals, {}));
     kind.taken_runs += row.runs;

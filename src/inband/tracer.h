@@ -34,7 +34,7 @@ class BranchExcess {
 };
 
 // A named kind of op, as one node knows it.
-struct alignas(64) Kind {
+struct Kind {
   // Kinds of one name are released alike, and share their typical waits.
   Kind(KindId kind, const Label& name, Typicals& typicals, NodeId self)
       : id(kind),
@@ -211,7 +211,7 @@ class Tracer {
 
     Evictions evictions;
     ParkedOutliers parked;
-    std::unordered_map<KindId, Kind> kinds;
+    std::unordered_map<KindId, std::shared_ptr<Kind>> kinds;
     LongRuns long_runs;
   };
 
