@@ -1,8 +1,7 @@
-// A node's recent ops, in fixed memory. The oldest entry makes way for the newest.
+// A node's recent ops, in fixed memory. The oldest entry makes way for the newest. An op only goes
+// into a short log in the hot heap, so that its end touches no page of the ring.
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -59,6 +58,21 @@ struct RingEntry {
   KeptSummary summary;  // Up to and including this op.
 };
 
+// An op as it is logged. It becomes an entry when the log is full, or the ring is read.
+struct LoggedOp {
+  const Kind* kind = nullptr;
+  Nanos duration_ns = 0;
+  Nanos wait_ns = 0;
+  Nanos typical_ns = RingEntry::kUnknown;
+  bool unusual = false;
+  std::uint32_t arrived = 0;
+  Release release;
+  PathSummary summary;
+
+  // Sets all but the id, and lets go of what it shares.
+  void move_to(RingEntry& entry);
+};
+
 class Ring {
  public:
   // `capacity` is a power of two. Arrivals stay for a quarter as many arrivals more, so that a
@@ -66,24 +80,22 @@ class Ring {
   explicit Ring(std::size_t capacity) : capacity_(capacity) {}
 
   void occupy_memory();
-  // The new entry has its id. The caller sets everything else.
-  RingEntry& add() {
-    const OpId id{++count_};
-    if (entries_.size() < capacity_) grow();
-    RingEntry& entry = entries_[index_of(id)];
-    if (entry.arrived > 0) keep_arrival(entry);
-    entry.id = id;
-    entry.arrived = 0;
-    entry.far_walks = 0;
-    return entry;
+  // The newest op. The caller sets all but `arrived`.
+  LoggedOp& add() {
+    if (logged_ == log_.size()) catch_up();
+    if (entries_.size() < capacity_ || arrivals_.capacity() < arrival_room_) make_room();
+    ++count_;
+    return log_[logged_++];
   }
-  // The next entry was last used a whole ring ago.
-  [[nodiscard]] const RingEntry* next() const {
-    return entries_.data() + (count_ & (capacity_ - 1));
-  }
+  [[nodiscard]] const LoggedOp* next() const { return log_.data() + logged_; }
+  // So many more generations' walks may start at that op, or fewer.
+  void count_arrival(OpId id, int change);
   // This node has arrived at that many more generations that have yet to trigger, or fewer. Each
   // one's arrival stays until then, and for as long again.
-  void count_open(std::int64_t change) { most_open_ = std::max(most_open_, open_ += change); }
+  void count_open(std::int64_t change) {
+    open_ += change;
+    while (2 * open_ >= static_cast<std::int64_t>(arrival_room_)) arrival_room_ *= 2;
+  }
   // Null once it has made way.
   RingEntry* find(OpId id);
   [[nodiscard]] OpId newest() const { return OpId{count_}; }
@@ -91,20 +103,20 @@ class Ring {
 
  private:
   [[nodiscard]] std::size_t index_of(OpId id) const { return (raw(id) - 1) & (capacity_ - 1); }
-  [[nodiscard]] std::size_t arrival_capacity() const {
-    const std::size_t least = capacity_ / 4 + 1;
-    return least * std::bit_ceil(1 + 2 * static_cast<std::size_t>(most_open_) / least);
-  }
-  void grow();
+  void make_room();
+  // It does not allocate, since the application's messages can lead to a look at the ring.
+  void catch_up();
   void keep_arrival(RingEntry& entry);
 
   std::size_t capacity_;
   std::uint64_t count_ = 0;
+  std::size_t logged_ = 0;
+  HotVector<LoggedOp> log_ = HotVector<LoggedOp>(kMaxHotBlockBytes / sizeof(LoggedOp));
   std::vector<RingEntry> entries_;
   std::vector<RingEntry> arrivals_;  // A ring too, ascending from `oldest_arrival_`.
   std::size_t oldest_arrival_ = 0;
   std::int64_t open_ = 0;
-  std::int64_t most_open_ = 0;
+  std::size_t arrival_room_ = capacity_ / 4 + 1;
 };
 
 }  // namespace lastin

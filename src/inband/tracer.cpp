@@ -15,9 +15,9 @@ constexpr std::size_t kUsualKindBytes = 304;
 constexpr std::size_t kMostHotKinds = 24;
 
 // Of an unusual run that its kind has yet to count.
-Outlier outlier_of(const RingEntry& run, const PathPosition& end, NodeId node) {
+Outlier outlier_of(const LoggedOp& run, OpId id, const PathPosition& end, NodeId node) {
   const Stall what{CauseKind::op, node, node, run.duration_ns, run.typical_ns};
-  Outlier outlier{what, run.kind->id, run.id, end};
+  Outlier outlier{what, run.kind->id, id, end};
   if (excess_ns(what) >= kLeastJudgedNs) outlier.number = run.kind->ended_runs() + 1;
   return outlier;
 }
@@ -152,7 +152,6 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   ready.summary.prefetch_outliers();
   alone_.first = nullptr;
   Origin& end = end_on(worker);
-  prefetch(ring_.next());
   Holder& holder = holders_[worker];
   end.release.by = DelayedBy::event;
   try {
@@ -222,8 +221,8 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   waits.held(began - (queued ? holder->end.at : ready.at), held);
   stalls.add(held);
 
-  RingEntry& entry = ring_.add();
-  const auto fill_by_worker = [&](RingEntry& link) {
+  LoggedOp& entry = ring_.add();
+  const auto fill_by_worker = [&](LoggedOp& link) {
     PathSummary summary = fill(link, kind, holder->end, before, held, {}, began, ended);
     link.release.by = DelayedBy::worker;
     return summary;
@@ -232,8 +231,10 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
       by_worker ? fill_by_worker(entry)
                 : fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   if (only_reordered) {
-    auto link = kept(RingEntry{entry.id});
-    holder->as_holder = fill_by_worker(*link);
+    auto link = kept(RingEntry{ring_.newest()});
+    LoggedOp logged;
+    holder->as_holder = fill_by_worker(logged);
+    logged.move_to(*link);
     WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
     all.as_holder = std::move(link);
     entry.release.stalls = kept(std::move(all));
@@ -243,7 +244,7 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   if (!kind.judged) return summary;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
-    seldom_->long_runs.add(outlier_of(entry, summary.end, self_));
+    seldom_->long_runs.add(outlier_of(entry, ring_.newest(), summary.end, self_));
   }
   typicals_.add(kind.durations, entry.duration_ns + earlier_ns);
   if (entry.typical_ns == RingEntry::kUnknown)
@@ -261,7 +262,7 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
-[[gnu::hot]] PathSummary Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin,
+[[gnu::hot]] PathSummary Tracer::fill(LoggedOp& entry, Kind& kind, const Origin& origin,
                                       PathSummary summary, const Stalls& stalls,
                                       const std::optional<Hog>& hog, LocalTime began,
                                       LocalTime ended, Nanos earlier_ns) {
@@ -282,8 +283,8 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
     entry.typical_ns = std::max<Nanos>(baseline->median_ns - earlier_ns, 1);
     entry.unusual = baseline->unusual(entry.duration_ns - entry.typical_ns + baseline->median_ns);
   }
-  if (entry.unusual) add_outlier(outlier_of(entry, summary.end, self_), summary);
-  entry.summary.keep(summary);
+  if (entry.unusual) add_outlier(outlier_of(entry, ring_.newest(), summary.end, self_), summary);
+  entry.summary = summary;
   return summary;
 }
 
@@ -334,12 +335,12 @@ void Tracer::take_totals(TotalsWindow& window) {
   if (window.rows.empty()) window = {window.from_ns, window.to_ns, {{}}, {{self_}}, {{}}};
 }
 
-void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry,
+void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry,
                       PathSummary& summary) {
   add_outliers(stalls, entry.release.from.op, summary);
   if (hog) {
     const Stall what{CauseKind::op, self_, self_, hog->cost_ns};
-    add_outlier({what, hog->kind, entry.id, summary.end}, summary);
+    add_outlier({what, hog->kind, ring_.newest(), summary.end}, summary);
     ++summary.end.depth;  // It is a link of its own in the chain.
   }
   WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
@@ -349,9 +350,8 @@ void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingE
 }
 
 void Tracer::arrived(OpId op, std::optional<OpId> instead) {
-  if (RingEntry* entry = ring_.find(op)) ++entry->arrived;
-  if (!instead) return ring_.count_open(1);
-  if (RingEntry* entry = ring_.find(*instead)) --entry->arrived;
+  ring_.count_arrival(op, 1);
+  instead ? ring_.count_arrival(*instead, -1) : ring_.count_open(1);
 }
 
 }  // namespace lastin

@@ -73,7 +73,7 @@ struct Kind {
 // What the end of an op touches. It need not be valid any more.
 struct OpFootprint {
   const Kind* kind = nullptr;
-  const RingEntry* entry = nullptr;
+  const LoggedOp* entry = nullptr;
   const void* tracer = nullptr;
   const void* holder = nullptr;
 
@@ -220,17 +220,17 @@ class Tracer {
   }
   // Nothing until an op has ended on a worker.
   [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
-  // Adds the ring's newest entry, and returns its summary. `holder` is null if the op needed no
+  // Logs the ring's newest op, and returns its summary. `holder` is null if the op needed no
   // worker.
   PathSummary add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
                        std::optional<Hog> hog, LocalTime began, LocalTime ended,
                        Nanos earlier_ns = 0);
-  // Sets all but the id, and returns the summary. `stalls` are those of the wait.
-  PathSummary fill(RingEntry& entry, Kind& kind, const Origin& origin, PathSummary summary,
+  // Returns the summary. `stalls` are those of the wait.
+  PathSummary fill(LoggedOp& entry, Kind& kind, const Origin& origin, PathSummary summary,
                    const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
                    LocalTime ended, Nanos earlier_ns = 0);
   void count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended);
-  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry,
+  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry,
                 PathSummary& summary);
 
   Typicals& typicals_;
