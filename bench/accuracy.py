@@ -19,6 +19,7 @@ from bench.product import Json
 SETTLING_STEPS = 40
 OFFSET_US = 50
 DRIFT_PPM = 20
+RETURN_NS = 3000  # What lastin allows for an op to return.
 
 
 @dataclass(frozen=True)
@@ -34,10 +35,17 @@ class Trial:
     ready: list[list[int]]  # The true [node, ns] of the latest arrivals, latest first.
     record: Json
     by_timestamp: int
+    returned: dict[int, int]  # By when the latest ops had returned.
 
     @property
     def later(self) -> int:
         return self.ready[0][0]
+
+    def overtaken(self) -> bool:
+        """The node that is named lost its core as its op ended, until after the later one's end."""
+        named = self.record["ready_last"][0]
+        noted_ns = {node: ns for node, ns in self.ready}.get(named, 0)
+        return self.returned.get(named, 0) > max(self.ready[0][1], noted_ns + RETURN_NS)
 
     def placed(self) -> bool:
         """The right two, within a quarter of the gap or 0.5 us, but no more than half the gap."""
@@ -82,7 +90,8 @@ def run_trials(nodes: int, placements: list[Placement], step_us: float, seed: in
         store, truth = folder / "store", folder / "truth.jsonl"
         path = product.write_workload(folder, workload(nodes, placements, step_us, seed, one_clock))
         product.replay(path, "--store", store, "--truth", truth, "--transport", transport, *flags)
-        lines = map(json.loads, truth.read_text().splitlines())
+        lines = [json.loads(line) for line in truth.read_text().splitlines()]
+        returned = {line["generation"]: dict(line["returned"]) for line in lines}
         ready = {line["generation"]: line["ready"] for line in lines}
         records = {record["generation"]: record
                    for record in product.generations("step", "--store", store)
@@ -101,7 +110,7 @@ def run_trials(nodes: int, placements: list[Placement], step_us: float, seed: in
         return since_start_ns if one_clock else offset_ns + since_start_ns * (1 + drift)
 
     return [Trial(place, ready[place.step], records[place.step],
-                  max(ready[place.step], key=timestamp)[0])
+                  max(ready[place.step], key=timestamp)[0], returned[place.step])
             for place in placements[SETTLING_STEPS:]]
 
 
@@ -118,7 +127,9 @@ def report(trials: list[Trial], gaps_us: list[float]) -> bool:
                   f"{quantile([t.record['error_ns'] / 1e3 for t in scored], 0.5):.1f}")
     left_out = sum(not trial.placed() for trial in trials)
     print(f"\nLeft out: {left_out} of {len(trials)} ({left_out / len(trials):.1%}).")
-    wrong = [trial for trial in trials if trial.later not in trial.record["ready_last"]]
+    missing = [trial for trial in trials if trial.later not in trial.record["ready_last"]]
+    wrong = [trial for trial in missing if not trial.overtaken()]
+    print(f"Another op was held up as it returned, and so ended last: {len(missing) - len(wrong)}.")
     for trial in wrong[:5]:
         print(f"Generation {trial.placement.step}: truth {trial.ready[:3]}, "
               f"ready_last {trial.record['ready_last'][:8]}, error {trial.record['error_ns']} ns")

@@ -144,8 +144,10 @@ void Driver::create(std::uint32_t index) {
   preconditions_.clear();
 
   lane.previous = std::move(lane.latest);
-  lane.latest = runtime_.spawn(
-      lane.handle, after, [this, index] { stage_.spin(run(index)); }, static_cast<int>(lane.op));
+  std::function<void()> body = [this, index] { stage_.spin(run(index)); };
+  if (auto witness = stage_.return_witness(workload_.ops[lane.op]))
+    body = [this, index, witness = std::move(witness)] { stage_.spin(run(index)); };
+  lane.latest = runtime_.spawn(lane.handle, after, std::move(body), static_cast<int>(lane.op));
   lane.next_step += workload_.ops[lane.op].every;
   lane.wanted = false;
   candidates_.insert(candidates_.end(), lane.dependants.begin(), lane.dependants.end());

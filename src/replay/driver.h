@@ -36,6 +36,8 @@ class Stage {
   virtual LastSpin work(const OpRun& run) = 0;
   // A tail call, since each cold frame that it returned through would end the op later than noted.
   virtual void spin(LastSpin /*spin*/) {}
+  // If not null, the op's next body is to own it. It notes when the runtime lets go of that.
+  virtual std::shared_ptr<void> return_witness(const WorkloadOp& /*op*/) { return nullptr; }
 };
 
 // Never blocks. The runtime must have `workload.workers` workers. All three arguments must

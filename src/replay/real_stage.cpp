@@ -91,6 +91,14 @@ void RealStage::spin(LastSpin spin) {
   } while (ended_ns < spin.until_ns);
 }
 
+std::shared_ptr<void> RealStage::return_witness(const WorkloadOp& op) {
+  if (!op.arrive || truth_fd_ < 0) return nullptr;
+  return {&last_arrivals_[*op.arrive], [this](std::optional<TrueArrival>* arrival) {
+            // A failed run also lets go of bodies that never ran.
+            if (*arrival && (*arrival)->returned_ns == 0) (*arrival)->returned_ns = now_ns();
+          }};
+}
+
 void RealStage::time_step(const OpRun& run, Nanos end_ns) {
   const std::lock_guard lock(mutex_);
   timer_->op_ended(run.op, run.step, end_ns);

@@ -32,6 +32,7 @@ class RealStage : public Stage {
   Nanos now_ns() override;
   LastSpin work(const OpRun& run) override;
   void spin(LastSpin spin) override;
+  std::shared_ptr<void> return_witness(const WorkloadOp& op) override;
 
   // These two are for when no op runs any more.
   void flush_truth();

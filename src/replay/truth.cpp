@@ -39,14 +39,17 @@ void TruthWriter::add(const TrueArrival& arrival) {
   if (index == log.open.size()) log.open.emplace_back();
   Open& open = log.open.at(index);
 
-  std::pair entry(arrival.ready_ns, arrival.node);
   const std::size_t kept = std::min<std::size_t>(open.arrivals, kKept);
-  if (kept < kKept || entry > open.latest.back()) {
+  const auto insert = [&](Latest& latest, Nanos time_ns) {
+    std::pair entry(time_ns, arrival.node);
+    if (kept == kKept && entry <= latest.back()) return;
     for (std::size_t i = 0; i < kept; ++i) {
-      if (entry > open.latest[i]) std::swap(entry, open.latest[i]);
+      if (entry > latest[i]) std::swap(entry, latest[i]);
     }
-    if (kept < kKept) open.latest[kept] = entry;
-  }
+    if (kept < kKept) latest[kept] = entry;
+  };
+  insert(open.ready, arrival.ready_ns);
+  insert(open.returned, arrival.returned_ns);
   if (++open.arrivals < log.members) return;
   write(log);
   log.open.pop_front();
@@ -61,12 +64,19 @@ void TruthWriter::wipe_once() {
 void TruthWriter::write(const Log& log) {
   wipe_once();
   std::string line =
-      fmt::format(R"({{"barrier":{},"generation":{},"ready":[)", log.quoted_name, log.first_open);
-  for (std::size_t i = 0; i < std::min<std::size_t>(log.members, kKept); ++i) {
-    const auto [ready_ns, node] = log.open.front().latest[i];
-    fmt::format_to(std::back_inserter(line), "{}[{},{}]", i == 0 ? "" : ",", node, ready_ns);
-  }
-  out_ << line << "]}\n";
+      fmt::format(R"({{"barrier":{},"generation":{})", log.quoted_name, log.first_open);
+  const auto append = [&](std::string_view key, const Latest& latest) {
+    fmt::format_to(std::back_inserter(line), R"(,"{}":[)", key);
+    for (std::size_t i = 0; i < std::min<std::size_t>(log.members, kKept); ++i) {
+      const auto [time_ns, node] = latest[i];
+      fmt::format_to(std::back_inserter(line), "{}[{},{}]", i == 0 ? "" : ",", node, time_ns);
+    }
+    line += ']';
+  };
+  const Open& open = log.open.front();
+  append("ready", open.ready);
+  if (open.returned.front().first > 0) append("returned", open.returned);
+  out_ << line << "}\n";
 }
 
 void TruthWriter::close() {

@@ -17,6 +17,9 @@ struct TrueArrival {
   std::uint32_t node = 0;
   std::uint64_t generation = 0;
   Nanos ready_ns = 0;  // On the true clock, since the common start.
+  // An interrupt can come between that reading and the op's return. By this time it had returned.
+  // Zero in virtual time.
+  Nanos returned_ns = 0;
 };
 
 // Holds only the generations that some, but not all, members have reported. Not thread-safe.
@@ -33,9 +36,11 @@ class TruthWriter {
 
  private:
   static constexpr std::size_t kKept = 8;
+  using Latest = std::array<std::pair<Nanos, std::uint32_t>, kKept>;  // Latest first.
   struct Open {
     std::uint32_t arrivals = 0;
-    std::array<std::pair<Nanos, std::uint32_t>, kKept> latest{};  // Latest first.
+    Latest ready{};
+    Latest returned{};
   };
   struct Log {
     std::string quoted_name;

@@ -16,6 +16,7 @@ def truth(lastin, workload, *flags):
     rows = json_lines((lastin.folder / "truth.jsonl").read_text())
     for row in rows:
         assert row["ready"] == sorted(row["ready"], key=lambda pair: -pair[1])
+        assert all(returned[1] > ready[1] for returned, ready in zip(row["returned"], row["ready"]))
     return {(row["barrier"], row["generation"]): dict(row["ready"]) for row in rows}
 
 
