@@ -53,6 +53,7 @@ std::shared_ptr<T> kept(T value) {
   prefetch(kind, kUsualKindBytes);
   prefetch(tracer, sizeof(Tracer) - sizeof(RecentMail) - sizeof(WorkerLog));
   prefetch(holder, sizeof(Tracer::Holder));
+  if (!workers.empty()) prefetch(workers.data(), workers.size());
 }
 
 Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
@@ -181,9 +182,10 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-[[gnu::hot]] PathSummary Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready,
-                                          Holder* holder, std::optional<Hog> hog, LocalTime began,
-                                          LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] const PathSummary& Tracer::add_link(Kind& kind, WaitJudge& waits, const Origin& ready,
+                                                 Holder* holder, std::optional<Hog> hog,
+                                                 LocalTime began, LocalTime ended,
+                                                 Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -223,17 +225,16 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
 
   LoggedOp& entry = ring_.add();
   const auto fill_by_worker = [&](LoggedOp& link) {
-    PathSummary summary = fill(link, kind, holder->end, before, held, {}, began, ended);
+    fill(link, kind, holder->end, before, held, {}, began, ended);
     link.release.by = DelayedBy::worker;
-    return summary;
   };
-  PathSummary summary =
-      by_worker ? fill_by_worker(entry)
-                : fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
+  by_worker ? fill_by_worker(entry)
+            : fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   if (only_reordered) {
     auto link = kept(RingEntry{ring_.newest()});
     LoggedOp logged;
-    holder->as_holder = fill_by_worker(logged);
+    fill_by_worker(logged);
+    holder->as_holder = logged.summary;
     logged.move_to(*link);
     WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
     all.as_holder = std::move(link);
@@ -241,6 +242,7 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   } else if (holder != nullptr) {
     holder->as_holder.reset();
   }
+  const PathSummary& summary = entry.summary;
   if (!kind.judged) return summary;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
@@ -262,17 +264,18 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
   last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
-[[gnu::hot]] PathSummary Tracer::fill(LoggedOp& entry, Kind& kind, const Origin& origin,
-                                      PathSummary summary, const Stalls& stalls,
-                                      const std::optional<Hog>& hog, LocalTime began,
-                                      LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] void Tracer::fill(LoggedOp& entry, Kind& kind, const Origin& origin,
+                               const PathSummary& before, const Stalls& stalls,
+                               const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+                               Nanos earlier_ns) {
+  PathSummary& summary = entry.summary = before;
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
   entry.release = origin.release;
   ++summary.end.depth;
   summary.end.at_ns += entry.wait_ns;
-  if (!stalls.all().empty() || hog) add_wait(stalls, hog, entry, summary);
+  if (!stalls.all().empty() || hog) add_wait(stalls, hog, entry);
   summary.end.at_ns += entry.duration_ns;
 
   const std::optional<Baseline> baseline = typicals_.baseline(kind.durations);
@@ -284,8 +287,6 @@ Origin Tracer::record_wait(Kind& kind, WaitJudge& judge, const Origin& ready, Lo
     entry.unusual = baseline->unusual(entry.duration_ns - entry.typical_ns + baseline->median_ns);
   }
   if (entry.unusual) add_outlier(outlier_of(entry, ring_.newest(), summary.end, self_), summary);
-  entry.summary = summary;
-  return summary;
 }
 
 std::optional<Nanos> Tracer::path_time_ns(LocalTime time) const {
@@ -335,8 +336,8 @@ void Tracer::take_totals(TotalsWindow& window) {
   if (window.rows.empty()) window = {window.from_ns, window.to_ns, {{}}, {{self_}}, {{}}};
 }
 
-void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry,
-                      PathSummary& summary) {
+void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry) {
+  PathSummary& summary = entry.summary;
   add_outliers(stalls, entry.release.from.op, summary);
   if (hog) {
     const Stall what{CauseKind::op, self_, self_, hog->cost_ns};

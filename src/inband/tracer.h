@@ -76,6 +76,7 @@ struct OpFootprint {
   const LoggedOp* entry = nullptr;
   const void* tracer = nullptr;
   const void* holder = nullptr;
+  std::span<const std::byte> workers;  // Of the worker log.
 
   // So that the waits for all of it overlap.
   void prefetch_all() const;
@@ -147,7 +148,7 @@ class Tracer {
   void record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
                  LocalTime ended);
   [[nodiscard]] OpFootprint footprint_of(std::size_t worker, const Kind& kind) const {
-    return {&kind, ring_.next(), this, &holders_[worker]};
+    return {&kind, ring_.next(), this, &holders_[worker], worker_log_.footprint()};
   }
   // The end of the worker's latest op.
   Origin& end_on(std::size_t worker) {
@@ -220,18 +221,17 @@ class Tracer {
   }
   // Nothing until an op has ended on a worker.
   [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
-  // Logs the ring's newest op, and returns its summary. `holder` is null if the op needed no
-  // worker.
-  PathSummary add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
-                       std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                       Nanos earlier_ns = 0);
-  // Returns the summary. `stalls` are those of the wait.
-  PathSummary fill(LoggedOp& entry, Kind& kind, const Origin& origin, PathSummary summary,
-                   const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
-                   LocalTime ended, Nanos earlier_ns = 0);
+  // Logs the ring's newest op, and returns its summary, which is valid until the ring is next used.
+  // `holder` is null if the op needed no worker.
+  const PathSummary& add_link(Kind& kind, WaitJudge& waits, const Origin& ready, Holder* holder,
+                              std::optional<Hog> hog, LocalTime began, LocalTime ended,
+                              Nanos earlier_ns = 0);
+  // `stalls` are those of the wait.
+  void fill(LoggedOp& entry, Kind& kind, const Origin& origin, const PathSummary& before,
+            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+            Nanos earlier_ns = 0);
   void count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended);
-  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry,
-                PathSummary& summary);
+  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, LoggedOp& entry);
 
   Typicals& typicals_;
   Names& names_;

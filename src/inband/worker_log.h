@@ -2,7 +2,9 @@
 // queue, although it hands its worker to none of them and may not have ended. This finds that op.
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "blame/log_histogram.h"
@@ -22,6 +24,11 @@ class WorkerLog {
   // The worker's op, which had been ready since `ready`, has ended. Returns the overdue op that
   // cost it most in the queue, if any did.
   std::optional<Hog> end(std::size_t worker, LocalTime ready, LocalTime ended);
+  // What end() looks at, unless there are so many workers that fetching it all would not pay.
+  [[nodiscard]] std::span<const std::byte> footprint() const {
+    constexpr std::size_t kMostWorkers = 8;
+    return std::as_bytes(std::span(workers_).first(std::min(workers_.size(), kMostWorkers)));
+  }
   // The kind and the start of each op that has yet to end.
   [[nodiscard]] std::vector<std::pair<KindId, LocalTime>> running() const;
 
