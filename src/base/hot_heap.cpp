@@ -32,10 +32,11 @@ constinit HotHeap heap;  // NOLINT(*-non-const-global-variables)
 std::size_t grains_for(std::size_t bytes) { return (bytes + kHotGrainBytes - 1) / kHotGrainBytes; }
 RowMap lowest_bits(std::size_t count) { return ~RowMap{0} >> (kRowGrains - count); }
 
-// A bit for each grain at which that many free ones begin.
+// A bit for each grain at which that many free ones begin. It takes as many turns for every row,
+// since a node that wakes has no history of branches.
 RowMap gaps_in(RowMap used, std::size_t grains) {
   RowMap gaps = ~used;
-  for (std::size_t length = 1; gaps != 0 && length < grains;) {
+  for (std::size_t length = 1; length < grains;) {
     const std::size_t more = std::min(length, grains - length);
     gaps &= gaps >> more;
     length += more;
