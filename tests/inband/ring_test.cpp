@@ -11,12 +11,18 @@ RC_GTEST_PROP(Ring, KeepsRecentOpsAndOlderArrivals, ()) {
   Ring ring(capacity);
   std::vector<bool> arrived{false};  // By id.
   for (auto left = between(0, 500); left > 0; --left) {
-    RingEntry& entry = ring.add();
-    RC_ASSERT(raw(entry.id) == arrived.size());
-    RC_ASSERT(entry.arrived == 0U);
-    entry.duration_ns = static_cast<Nanos>(3 * raw(entry.id));
-    entry.arrived = one_in(arrival_odds) ? 1 : 0;
-    arrived.push_back(entry.arrived > 0);
+    LoggedOp& op = ring.add();
+    RC_ASSERT(raw(ring.newest()) == arrived.size());
+    RC_ASSERT(op.arrived == 0U);
+    op.duration_ns = static_cast<Nanos>(3 * arrived.size());
+    arrived.push_back(false);
+    // Any recent op may arrive, whether it is still in the log or not.
+    const std::size_t id =
+        raw(ring.newest()) - between<std::size_t>(0, std::min(capacity, arrived.size() - 1) - 1);
+    if (one_in(arrival_odds) && !arrived[id]) {
+      ring.count_arrival(OpId{id}, 1);
+      arrived[id] = true;
+    }
   }
 
   RC_ASSERT(ring.find(OpId{}) == nullptr && ring.find(OpId{arrived.size()}) == nullptr);
@@ -28,7 +34,9 @@ RC_GTEST_PROP(Ring, KeepsRecentOpsAndOlderArrivals, ()) {
     } else if (!arrived[id] || older_arrivals > capacity / 4 + 1) {
       RC_ASSERT(entry == nullptr);
     }
-    if (entry != nullptr) RC_ASSERT(entry->duration_ns == static_cast<Nanos>(3 * id));
+    if (entry == nullptr) continue;
+    RC_ASSERT(entry->duration_ns == static_cast<Nanos>(3 * id));
+    RC_ASSERT(entry->arrived == (arrived[id] ? 1U : 0U));
   }
 }
 

@@ -1,6 +1,7 @@
 // On a crowded core each allocation is a cold page or two, so an op's path must have none.
 #include <gtest/gtest.h>
 
+#include "base/bounded_writer.h"
 #include "base/hot_heap.h"
 #include "inband/tracer.h"
 #include "support/fake_post.h"
@@ -65,19 +66,33 @@ class TracedOps : public testing::Test {
   bool passed_on_ = false;
 };
 
-TEST_F(TracedOps, AllocateNothingUnlessTheyAreUnusualAndKeepNothingInTheHotHeap) {
+TEST_F(TracedOps, AllocateNothingAndKeepLittleInTheHotHeap) {
   const std::size_t hot_bytes = hot_heap_extent_bytes();
   for (std::size_t round = 0; round < kRingOps; ++round) {
     const std::size_t before = allocations;
     ASSERT_TRUE(run(3 * kMilli / 2).summary.has_outliers());
-    const std::size_t after = allocations;
-    // The first rounds may grow buffers.
-    EXPECT_LE(after - before, round < 2 ? 4 : 1);
     ASSERT_TRUE(run(kMilli).summary.has_outliers());
     ASSERT_FALSE(run(kMilli).summary.has_outliers());
-    EXPECT_LE(allocations - after, round < 2 ? 2 : 0);
+    // The first rounds may grow buffers.
+    EXPECT_LE(allocations - before, round < 2 ? 6 : 0);
   }
   EXPECT_LE(hot_heap_extent_bytes(), hot_bytes + 512);
+}
+
+TEST(BoundedWriter, WritesWhatAByteWriterDoesAsFarAsItFits) {
+  ByteWriter growing;
+  BoundedWriter<40> bounded;
+  for (std::int64_t value = -3;; value *= -5) {
+    const auto write = [&](auto& out) {
+      out.zigzag(value);
+      out.fixed(static_cast<std::uint16_t>(value));
+    };
+    write(growing);
+    write(bounded);
+    ASSERT_EQ(bounded.fits(), growing.size() <= 40);
+    if (!bounded.fits()) break;
+    EXPECT_EQ(bounded.view(), growing.view());
+  }
 }
 
 }  // namespace
