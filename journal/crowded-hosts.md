@@ -85,7 +85,7 @@ But its gain, about 5 us by arithmetic, was never measured either, so **it was t
 
 What remains may still have widened the error a little. In five pairs of runs at 7 us it was 5.26 us against 5.20, and the gap was told in 43% of the trials against 48%, while runs of one build ranged from 34 to 51.
 In one of 7,200 generations, on a busy machine, the truly last node was neither first nor in `last`. That record was not kept, and 0.4.0 had no such case in 3,600.
-An interrupt between a body's noted end and the runtime's reading would explain it, but that is a guess.
+It was [the check that was wrong](bugs/truth-lacks-an-interrupted-return.md).
 
 ## At full size
 
