@@ -293,7 +293,7 @@ bool Communicators::is_crowded() const {
 bool Communicators::read(Walker& walker) {
   if (lag_.loses_ground(clock_.horizon(), is_crowded()) || runs_out_of_room(true)) return false;
   marks_.read();
-  delays_.update(ranks_, clock_.horizon());
+  delays_.update(ranks_, clock_);
   for (bool more = true; std::exchange(more, false);) {
     if (stirred_.size() >= kMostStirred) {
       if (runs_out_of_room(false)) return false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/walk/seldom_survey.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -14,11 +16,16 @@ constexpr Nanos kEndErrorNs = 20 * kMicro;
 constexpr Nanos kFirstRowNs = 25 * kMilli;
 
 // A walk charges no op for less than is unusual, so that is no delay here either.
-Nanos delay_in_work_ns(Rank& rank, const LaneHistory& lane, const Stretch& work) {
+Nanos delay_in_work_ns(Rank& rank, const LaneHistory& lane, const Stretch& work,
+                       const RunClock& clock) {
   const Nanos length_ns = work.to - work.from;
   const std::optional<Baseline>& usual = rank.baseline(work.op);
-  // A host that is cut off learns no baseline, and the mean holds the earlier delays.
-  if (!usual) return std::min(2 * (length_ns - lane.mean_ns(work)), length_ns);
+  if (!usual) {
+    // A host that is cut off learns no baseline, and the mean holds the earlier delays.
+    const timeline::OpTotals& totals = rank.reader().segment().ops[work.op];
+    const Nanos recent_ns = clock.length_ns(recent_median_ticks(totals, totals.runs.load()));
+    return std::clamp(2 * (length_ns - lane.mean_ns(work)), length_ns - recent_ns, length_ns);
+  }
   // The run itself may have been a quick one.
   return usual->unusual(length_ns) ? length_ns - usual->median_ns + 2 * usual->spread_ns : 0;
 }
@@ -30,15 +37,6 @@ Nanos delay_in_call_ns(const LaneHistory& lane, const Stretch& call) {
       call.awaited.size() == 1 && call.awaited.front().action == timeline::Action::own;
   const Nanos own_ns = is_own ? call.to - call.from : lane.lost(call.from, call.to).total_ns();
   return own_ns < kNamedDelayNs ? 0 : std::min(own_ns, call.to - call.from - lane.mean_ns(call));
-}
-
-// A rank holds its runs against their op's mean. Many delays raise that, and lesser ones then pass
-// for routine.
-bool raise_their_means(std::span<const Stretch> notable, Nanos within_ns) {
-  constexpr Nanos kMostDelayedOneIn = 32;
-  Nanos work_ns = 0;
-  for (const Stretch& stretch : notable) work_ns += stretch.call ? 0 : stretch.to - stretch.from;
-  return work_ns > within_ns / kMostDelayedOneIn;
 }
 
 // Those after the first `known` may reach back a little.
@@ -61,7 +59,11 @@ void HostDelays::note_gap(RunTime from, RunTime to) {
   gaps_.pop_front();
 }
 
-void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, RunTime horizon) {
+void HostDelays::look_at(Rank& rank, const LaneHistory& lane, Seen& of_lane,
+                         const RunClock& clock) {
+  const RunTime horizon = clock.horizon();
+  RunTime& seen = of_lane.until;
+  RaisedMeans& raised = of_lane.raised_means;
   if (lane.may_lack_marks(updated_, horizon)) note_gap(updated_, horizon);
   RunTime latest =
       updated_;  // A mark can be written just too late for one refresh, but not for two.
@@ -72,36 +74,38 @@ void HostDelays::look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, Run
       found_.push_back({stretch.to, static_cast<std::uint32_t>(delay_us)});
   };
   for (const Stretch& stretch : lane.notable(seen, horizon)) {
-    note(stretch,
-         stretch.call ? delay_in_call_ns(lane, stretch) : delay_in_work_ns(rank, lane, stretch));
+    note(stretch, stretch.call ? delay_in_call_ns(lane, stretch)
+                               : delay_in_work_ns(rank, lane, stretch, clock));
     if (!stretch.call || stretch.to <= seen || &lane != &rank.lanes()[rank.main_lane()]) continue;
     const Nanos excess_ns = stretch.to - stretch.from - lane.mean_ns(stretch);
     if (excess_ns >= kNamedDelayNs)
       waits_.push_back({stretch.from, stretch.to, rank.id(), excess_ns});
   }
-  const bool hides_delays = raise_their_means(lane.notable(seen, horizon), horizon - seen);
+  raised.update(rank, lane, lane.notable(seen, horizon));
   // Where an op varies widely, a run can lose its core and yet be routine.
-  if (hides_delays || lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
+  if (!raised.empty() || lane.lost(seen, horizon).kept_off_ns() >= kNamedDelayNs) {
     for (const Stretch& stretch : lane.kept_times(seen, horizon)) {
       if (stretch.to - stretch.from < kNamedDelayNs) continue;
-      const Nanos work_ns =
-          hides_delays && !stretch.call ? delay_in_work_ns(rank, lane, stretch) : 0;
+      const Nanos work_ns = !stretch.call && raised.contains(stretch.op)
+                                ? delay_in_work_ns(rank, lane, stretch, clock)
+                                : 0;
       note(stretch, std::max(work_ns, lane.lost(stretch.from, stretch.to).kept_off_ns()));
     }
   }
   seen = std::max(seen, latest);
 }
 
-void HostDelays::update(Ranks& ranks, RunTime horizon) {
+void HostDelays::update(Ranks& ranks, const RunClock& clock) {
   const auto known = std::ssize(found_);
   const auto known_waits = std::ssize(waits_);
   seen_.resize(ranks.all().size());
   for (auto seen = seen_.begin(); Rank & rank : ranks.all()) {
+    seen->resize(rank.lanes().size());
     for (std::size_t lane = 0; lane < rank.lanes().size(); ++lane)
-      look_at(rank, rank.lanes()[lane], (*seen)[lane], horizon);
+      look_at(rank, rank.lanes()[lane], (*seen)[lane], clock);
     ++seen;
   }
-  updated_ = horizon;
+  updated_ = clock.horizon();
   sort_in_new_ends(found_, known);
   sort_in_new_ends(waits_, known_waits);
   while (waits_.size() > kMostWaitsKept) waits_.pop_front();

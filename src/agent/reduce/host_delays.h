@@ -10,6 +10,7 @@
 #include <deque>
 #include <span>
 
+#include "agent/reduce/raised_means.h"
 #include "agent/reduce/rows.h"
 #include "agent/timelines/ranks.h"
 
@@ -17,14 +18,18 @@ namespace lastin::agent {
 
 class HostDelays {
  public:
-  // After each refresh of the ranks, up to that horizon.
-  void update(Ranks& ranks, RunTime horizon);
+  // After each refresh of the ranks.
+  void update(Ranks& ranks, const RunClock& clock);
   // Raises Row::delay_us in consecutive rows, the first of which began at `since` if that is known.
   void mark(std::span<Row> rows, std::optional<RunTime> since) const;
   // Adds the unusual waits of those members to Row::waits_ns, for the same rows.
   void add_waits(std::span<Row> rows, std::optional<RunTime> since, const NodeSet& members) const;
 
  private:
+  struct Seen {
+    RunTime until;  // The stretches that ended by then have been looked at.
+    RaisedMeans raised_means;
+  };
   struct Found {
     RunTime ended;
     std::uint32_t length_us = 0;
@@ -36,7 +41,7 @@ class HostDelays {
     Nanos excess_ns = 0;
   };
 
-  void look_at(Rank& rank, const LaneHistory& lane, RunTime& seen, RunTime horizon);
+  void look_at(Rank& rank, const LaneHistory& lane, Seen& of_lane, const RunClock& clock);
   void note_gap(RunTime from, RunTime to);
 
   std::deque<Found> found_;  // These three ascend.
@@ -44,8 +49,7 @@ class HostDelays {
   std::deque<std::pair<RunTime, RunTime>> gaps_;  // Times of which some delays are not known.
   RunTime updated_;
   RunTime forgotten_until_ = kNobody;
-  // By rank and lane: the stretches that ended by then have been looked at.
-  std::vector<std::array<RunTime, timeline::Segment::kMostLanes>> seen_;
+  std::vector<std::vector<Seen>> seen_;  // By rank and lane.
 };
 
 }  // namespace lastin::agent
