@@ -12,6 +12,5 @@ A row reads as ordinary only if it was judged so; any other says that it was not
 
 **Tests.** `Chains.OfABacklogHaveTheBudgetOfTheTimeThatItCovers` and `Chains.NameADelayWithinItsGenerationsUsualSpread` in `tests/agent/walk_lottery_test.cpp`.
 
-**Open.** Generated outages and overloads check the rule in `tests/agent/never_ordinary_test.cpp`. Its author narrowed it twice, and nobody else has traced either case.
-It leaves out overloads on under four ranks: with three and a cut, some delays got no cause or a wrong one. And it accepts the right rank's delay as "all did alike", which was seen with two ranks.
-In one job no host reported 1 of 22,549 delays. That generation was a sample whose path was overwritten, so it reads `unexamined`; as a plain row it would have read as ordinary.
+Generated outages and overloads check the rule in `tests/agent/never_ordinary_test.cpp`. Its author had narrowed it twice, and one of 22,549 delays was reported by no host.
+Another model widened it again, and all three were faults: [a peer's earlier delay](peers-earlier-delay-reads-as-alike.md), [vague clocks](vague-clocks-mix-up-generations.md) and [a raised mean](long-stop-hides-later-delays.md).

@@ -3,23 +3,39 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "clock/beat.h"
 #include "mpi_sim/judge.h"
 #include "support/seeds.h"
 
 namespace lastin::mpi_sim {
 namespace {
 
-enum class Hardship : std::uint8_t { none, cut, pause, restart, lossy, overload, overload_and_cut };
+enum class Hardship : std::uint8_t {
+  none,
+  cut,
+  pause,
+  restart,
+  lossy,
+  overload,
+  overload_and_cut,
+  overload_of_few_and_cut,
+  storm,
+  stalls
+};
 
 // Each step has a halo exchange, work that varies alike on all ranks and so hides a delay in its
 // generation's length, and a sum. Brief sums may follow.
 struct HardJob {
   HardJob(Hardship hardship, std::uint64_t seed) : random(seed * 8 + raw(hardship)) {
-    const bool overloaded = hardship >= Hardship::overload;
+    const bool overloaded = hardship >= Hardship::overload && hardship < Hardship::storm;
     scenario = {.ranks_per_host = pick({1U, 2U, 3U}), .jitter = 0.02};
     scenario.ranks = scenario.ranks_per_host * pick({2U, 3U, 5U});
     // Or else a third of all runs would be delayed, and that would be usual.
     if (overloaded && scenario.ranks < 4) scenario.ranks *= 3;
+    if (hardship == Hardship::overload_of_few_and_cut) {
+      scenario.ranks_per_host = 1;
+      scenario.ranks = pick({2U, 3U});
+    }
     scenario.conditions.seed = seed;
     scenario.conditions.clocks = {kSecond, 500, 1};
     scenario.wide_rings = options.spills = random.chance(50);
@@ -33,7 +49,7 @@ struct HardJob {
 
     const auto calls = static_cast<std::uint32_t>(scenario.step.size());
     const std::uint32_t most_steps = kMostVisits / scenario.ranks / calls;
-    const std::uint32_t one_in = overloaded ? 1 : pick({7U, 20U, 50U});
+    const std::uint32_t one_in = overloaded ? (scenario.ranks < 4 ? 2 : 1) : pick({7U, 20U, 50U});
     const Nanos longest_ns = overloaded ? 2 * kMilli : pick({2, 8, 40}) * kMilli;
     Nanos length_ns = 0;
     for (scenario.steps = 0; scenario.steps < most_steps && length_ns < kLongestNs;) {
@@ -51,8 +67,7 @@ struct HardJob {
   }
 
   void befall(Hardship hardship, Nanos length_ns) {
-    const NodeId agent =
-        scenario.agent(static_cast<std::uint32_t>(random.up_to(scenario.hosts() - 1)));
+    const NodeId agent = any_agent();
     const SimTime from{random.up_to(length_ns / 4)};
     const SimTime until = from + length_ns / pick({20, 4, 2, 2});
     options.kills = {{agent, SimTime::never()}};  // Successors need the way of shipping.h.
@@ -60,8 +75,39 @@ struct HardJob {
     if (hardship == Hardship::restart) options.kills = {{agent, from}, {agent, until}};
     if (hardship == Hardship::pause || (hardship == Hardship::restart && random.chance(50)))
       scenario.conditions.faults = {{sim::FaultKind::pause, agent, {}, from + kSecond, until}};
-    if (hardship == Hardship::cut || hardship == Hardship::overload_and_cut)
+    if (hardship == Hardship::cut || hardship == Hardship::overload_and_cut ||
+        hardship == Hardship::overload_of_few_and_cut)
       scenario.conditions.faults = {{sim::FaultKind::cut, agent, {}, from, until}};
+    if (hardship == Hardship::stalls) scenario.conditions.pauses = {300 * kMilli, 2 * kSecond};
+    if (hardship == Hardship::storm) befall_many(length_ns);
+  }
+
+  // Kills, pauses and cuts that overlap. Half of them begin in a burst, while walks are under way.
+  void befall_many(Nanos length_ns) {
+    constexpr Nanos kFirstBurstNs = kBurstPeriodNs - 50 * kMilli;
+    const Nanos between_ns = pick({2, 5, 15}) * kSecond;
+    const Nanos longest_ns = pick({1, 3, 10}) * kSecond;
+    for (Nanos at_ns = random.up_to(between_ns); at_ns < length_ns - longest_ns;
+         at_ns += random.up_to(random.chance(70) ? between_ns : kBurstPeriodNs)) {
+      const Nanos burst_ns = at_ns / kBurstPeriodNs * kBurstPeriodNs + kFirstBurstNs;
+      const SimTime from{random.chance(50) ? at_ns : burst_ns + random.up_to(2 * kMilli)};
+      if (random.chance(25)) {
+        options.kills.push_back({any_agent(), from, static_cast<std::uint32_t>(random.up_to(40))});
+        continue;
+      }
+      sim::Fault& fault = scenario.conditions.faults.emplace_back(
+          sim::Fault{pick({sim::FaultKind::pause, sim::FaultKind::cut, sim::FaultKind::cut}),
+                     any_agent(),
+                     {},
+                     from,
+                     from + random.up_to(longest_ns)});
+      if (fault.kind == sim::FaultKind::cut && random.chance(50)) fault.peer = any_agent();
+    }
+    std::ranges::sort(options.kills, {}, &AgentKill::at);
+  }
+
+  NodeId any_agent() {
+    return scenario.agent(static_cast<std::uint32_t>(random.up_to(scenario.hosts() - 1)));
   }
 
   template <class Item>
@@ -147,15 +193,18 @@ TEST_P(NeverOrdinary, ADelayHasItsCauseOrSaysThatItWasNotExaminedOrIsDropped) {
   for (std::uint64_t seed = 0; seed < seed_count(2); ++seed) expect_none_ordinary(GetParam(), seed);
 }
 
-// In these, delays were barely a millisecond, a long outage left hosts' clocks vague, or the only
-// peer had been late in the step before.
+// In these, delays were barely a millisecond, a long outage left hosts' clocks vague, the only peer
+// had been late in the step before, or a walk had to guess who ended a wait.
 TEST_P(NeverOrdinary, NorInJobsInWhichOneOnceWas) {
   const std::multimap<Hardship, std::uint64_t> seeds{{Hardship::none, 100},
                                                      {Hardship::cut, 10},
+                                                     {Hardship::cut, 1'040},
                                                      {Hardship::pause, 4},
                                                      {Hardship::restart, 3},
                                                      {Hardship::overload_and_cut, 4},
-                                                     {Hardship::overload_and_cut, 11}};
+                                                     {Hardship::overload_and_cut, 11},
+                                                     {Hardship::overload_and_cut, 1'003},
+                                                     {Hardship::overload_and_cut, 1'045}};
   for (const auto& [hardship, seed] : seeds) {
     if (hardship == GetParam() && !sanitized()) expect_none_ordinary(hardship, seed);
   }
@@ -164,7 +213,9 @@ TEST_P(NeverOrdinary, NorInJobsInWhichOneOnceWas) {
 INSTANTIATE_TEST_SUITE_P(Under, NeverOrdinary,
                          testing::Values(Hardship::none, Hardship::cut, Hardship::pause,
                                          Hardship::restart, Hardship::lossy, Hardship::overload,
-                                         Hardship::overload_and_cut));
+                                         Hardship::overload_and_cut,
+                                         Hardship::overload_of_few_and_cut, Hardship::storm,
+                                         Hardship::stalls));
 
 }  // namespace
 }  // namespace lastin::mpi_sim

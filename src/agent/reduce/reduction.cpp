@@ -210,6 +210,7 @@ Rows Reduction::merge(std::uint64_t first, std::uint64_t end, const Placement& p
     for (Source& source : sources) {
       row.runner_up = std::max(row.runner_up, source.row->runner_up);
       row.delay_us = std::max(row.delay_us, source.row->delay_us);
+      row.vaguest_ns = std::max(row.vaguest_ns, static_cast<float>(source.row->last.error_ns));
       if (duration_ns >= kWaitsSummedNs) {
         row.mixed_calls |= source.row->mixed_calls || source.row->op->site != row.op->site;
         row.waits_ns += source.row->waits_ns +

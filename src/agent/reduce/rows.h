@@ -42,6 +42,8 @@ struct Row {
   double waits_ns = 0;
   // They came from different code, as components do, so their waits say nothing of each other.
   bool mixed_calls = false;
+  // The largest error of the rows that were merged into it here. It does not travel.
+  float vaguest_ns = 0;
 };
 
 struct Rows {
