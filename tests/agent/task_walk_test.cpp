@@ -336,6 +336,16 @@ TEST_F(TaskWalk, ASeldomTaskIsNamedThoughItHasAUsualTime) {
               ElementsAre(testing::FieldsAre(CauseKind::op, 1, "task output", testing::Ge(18))));
 }
 
+TEST_F(TaskWalk, ATaskHasAUsualTimeThoughEachWorkerHasRunItOnce) {
+  std::uint16_t worker = kWorker;
+  const auto step = [&] {
+    return one.task(++worker, "tile", one.submit(began_ + kMicro), kTaskNs);
+  };
+  settle(step);
+  walk(step());
+  EXPECT_TRUE(found.chain.links.at(0).typical_ns);
+}
+
 TEST_F(TaskWalk, AStallNamesTheTaskThatIsStuck) {
   settle_chain();
   const Nanos began = one.begin(kWorker, "consume", one.submit(began_ + kMicro));

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "agent/walk/walker.h"
+#include "base/link_kind.h"
 
 namespace lastin::agent {
 namespace {
@@ -103,6 +104,7 @@ double take_off_usual_work(SeldomOps& ops, const UsualPath& usual, const PathSha
                            Rank& rank, const RunClock& clock) {
   std::map<const SiteName*, SeldomOp*> once_by_site;
   for (auto& [hash, op] : ops) {
+    if (op.label.name().starts_with(kTaskPrefix)) continue;  // All tasks end at one site.
     if (op.site != nullptr && op.runs < 2 && op.path_ns >= kLeastSeldomNs)
       once_by_site[op.site] = &op;
   }
