@@ -321,6 +321,8 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
 
 std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, const Stretch& work,
                                           HostView& host, const RunClock& clock) {
+  // A task runtime's threads are always in calls, and say themselves whom they waited for.
+  if (!rank.workers().empty()) return std::nullopt;
   if (rank.lanes().size() == 1) return std::nullopt;
   const std::optional<Baseline>& baseline = rank.baseline(work.op);
   const Nanos typical_ns = baseline ? baseline->median_ns : rank.lanes()[lane_index].mean_ns(work);

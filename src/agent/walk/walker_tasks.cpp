@@ -229,7 +229,9 @@ void Walker::end_task_wait(Wait& wait) {
     return walk.path.released_by(DelayedBy::worker);
   }
   const bool remote = wait.lead->rank != walk.rank;
-  walk.path.released_by(remote ? DelayedBy::message : DelayedBy::event);
+  // A message may be handed on by several of its sender's threads.
+  if (remote || walk.path.latest().delayed_by != DelayedBy::message)
+    walk.path.released_by(remote ? DelayedBy::message : DelayedBy::event);
   if (remote) walk.waited_for_ns = std::max(walk.waited_for_ns, wait.released - call.from);
   walk.followed.add(walk.rank, walk.lane, call.from);
   walk.rank = wait.lead->rank;

@@ -128,6 +128,10 @@ void transfers_ended(std::uintptr_t data, std::uint64_t (*bytes_of)(std::uintptr
   end_carriers_wait(wait_for(message.action, bytes_of(data)), latest->release, message);
 }
 
+void carrier_may_have_waited() {
+  if (runtime.is_carrier != nullptr && is_carrier()) carrier_ran_ticks = process.system.ticks();
+}
+
 void carrier_runs() {
   const std::uint64_t open_ticks = open_since_ticks.load(std::memory_order_relaxed);
   if (open_ticks == 0) return;

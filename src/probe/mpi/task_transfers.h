@@ -22,5 +22,7 @@ void transfers_ended(std::uintptr_t data, std::uint64_t (*bytes_of)(std::uintptr
 // At each of the carrier's MPI calls. It makes those all the time while any transfer is ready, so a
 // gap between two is an absence, and no fault of a link's.
 void carrier_runs();
+// After any thread's unrecorded call that can wait for another rank, which is no absence.
+void carrier_may_have_waited();
 
 }  // namespace lastin::mpi::tasks
