@@ -15,7 +15,7 @@ Counts of instructions in the simulator had hidden the three largest causes.
 
 ## Each change
 
-Samples at 20 kHz in 10 s, one run each. The machine's noise decides how much there is to survey, so those rows vary by half from run to run.
+Samples at 20 kHz in 10 s, one run each, and not in turns. The machine's noise decides how much there is to survey: a later run of the last build had 2,980 in all. So the first two rows are rough.
 
 | Change | Part | Before | After |
 | --- | --- | --- | --- |
@@ -25,7 +25,7 @@ Samples at 20 kHz in 10 s, one run each. The machine's noise decides how much th
 | Entries as plain fields (`MaybeEntry`) | The same | 1,100 to 1,180 | 390 |
 | All | The agent's process | 5,242 | 2,340 |
 
-**The loop alone gained nothing,** though it ran far fewer instructions. `WalkCost.OfOneHost` went from 8,200 instructions for an exchange to 5,800, while the real walk became three times as quick.
+**The loop alone gained nothing,** though it ran far fewer instructions. `WalkCost.OfOneHost` went from 8,200 instructions for an exchange to 5,800, which says little about either.
 
 Two neighbours that were late by chance hide one run's excess of under 100 us. By itself that was never charged to a rank. A rank that is late in run after run is still surveyed.
 
@@ -35,3 +35,25 @@ Two neighbours that were late by chance hide one run's excess of under 100 us. B
 | --- | --- |
 | With ops of 2.5 ms, an eighth of a walk went to reading the headers of a rank's 128 stack samples, each in a page of its own, for every run on the path. | Their times are remembered (`sample_times.h`). |
 | For three earlier runs of an op that sleeps, up to 512 routine stretches and a minute's notable ones were copied, and held until the next turn. Under ThreadSanitizer, with `restarts.c`, that and the like search for an op's usual time were 15% of the agents' samples. | A few of the op's periods are searched first. The result is the same. |
+
+Neither was timed by itself.
+
+## What is left
+
+From the kernel's record of context switches, for 8 ranks. A burst comes every 320 ms, so 0.32 ms is 0.1% held.
+
+| Part of a burst | ms | Why it was left |
+| --- | --- | --- |
+| Surveys of brief runs in which some peers were late and some not, and the first five waits of each walk | 0.5 to 1 | Fewer voters or hops would change what small causes are charged. |
+| Reading all of rank 0's entries for its timed calls | 0.2 to 0.4 | It is bound by memory. Between hosts it could follow the walks' first messages, but a ring that comes round ends the timing for good. |
+| The shipper, and then the collectors up to their sync | 0.9, and 2.3 when a row is packed | It overlaps the agent's turn, and is now as long. |
+| The collectors after their sync: replies, summaries, and a question to each peer every second | 0.2 to 0.8 | The disk decides when that is. Summaries in the write's own commit, and fewer questions beside a job, would each gain about 0.05%. |
+| Three light steps | 0.2 | |
+| Between four hosts, the kernel's part of sending, sleeping and waking | Two fifths of the agents' time | |
+
+A program that makes thousands of communicators a second has one part more: a checkpoint saves all that were freed in its turn, which was a tenth of the agent's time.
+To take it before the turn's reading would mend that, and make ranks keep their arrivals a turn longer.
+
+## Tests
+
+`test_walks_over_exchanges` allows 6,500 instructions for an exchange, where it allowed 9,000. No test was rewritten.
