@@ -36,7 +36,9 @@ Two neighbours that were late by chance hide one run's excess of under 100 us. B
 | With ops of 2.5 ms, an eighth of a walk went to reading the headers of a rank's 128 stack samples, each in a page of its own, for every run on the path. | Their times are remembered (`sample_times.h`). |
 | For three earlier runs of an op that sleeps, up to 512 routine stretches and a minute's notable ones were copied, and held until the next turn. Under ThreadSanitizer, with `restarts.c`, that and the like search for an op's usual time were 15% of the agents' samples. | A few of the op's periods are searched first. The result is the same. |
 
-Neither was timed by itself.
+The first was not timed by itself. With the second, those searches are 4% of the samples.
+**That did not make `test_successors_number_persistent_and_remade_collectives_alike` quicker under ThreadSanitizer:** 22, 11, 13 and 11 s, against 10, 10, 10 and 18 before, on a crowded machine.
+The first agent still takes its whole core there, and three fifths of the agents' time is for the 3,000 communicators that the program makes in a second.
 
 ## What is left
 
