@@ -47,3 +47,12 @@ Scaling a barrier's claims by its share of the ranks needs no messages, but woul
 
 **That alone would miss both aims.** A walked generation takes about 70 bytes here, so 32 walks are half of the large grid's bytes. The rest is 129 rows in batches of 13, each with its own head and names: 17 bytes a row, or 5.6 GB a night.
 So the batches of one root's barriers must also share their names, or the parts of a split must be stored as one log with a column for each part. Seventeen rows can hardly be stored in three times the bytes of three.
+
+## Memory and live communicators: not mended
+
+Both were run once on real processes, on a machine with five threads to a core.
+
+- **16,000 live communicators**, of which two or four ranks sum over 4,000 in each step. The agent falls behind, takes 0.5 to 1.8 GB, and is killed at the end, with under a tenth of the generations saved. The version before does the same.
+  Three fifths of its time is in `Walker::run`. By reading, each barrier's first generations have no baseline, so all are sure of a walk, and each walk follows thousands of the others' calls, which all waited for a core.
+  The likely mending is to draw a new barrier's first walks too, where its place in the program already has many barriers.
+- **256 ranks on one host.** The agent had 111 MB after 66 s, and was still growing. Each lane keeps up to 4,096 stretches and losses (`kMostKept`), which is a bound for each rank and none for the host. No run was long enough to reach it.

@@ -21,7 +21,7 @@ Four different rankings now go at once, which is what a view asks. That trades m
 
 ## One answer on many cores
 
-- `report` asks its independent questions at once, and explains steps a few dozen at a time. It takes 1 GB for this night, where it took one ranking's memory. It keeps the blocks of steps that it has worked out: 40% of its CPU went into working out the same ones again.
+- `report` asks its independent questions at once, and explains steps a few dozen at a time. It takes 1 GB for this night, where it took one ranking's memory. It keeps the blocks of steps that it has worked out: half of its CPU went into working them out, most of them more than once.
 - A search for the worst steps opened one block after another, at 15 ms each. It now has the next few worked out meanwhile. Two threads that want one block no longer both make it.
 - `breakdown`'s columns, the decoding of totals and the nodes' times are shared among cores. Each node's windows keep their order, so no sum changes.
 - The index encoded each block of steps, handed it to another thread and decoded it again. Now the thread that has the steps sums them up. Most runs' steps are too alike for any cycle of kinds, which one pass shows.
@@ -58,7 +58,7 @@ Seconds on 32 idle cores of a virtual machine, by `python3 -m bench.many_readers
 | Then `top --by file` | | 0.4 | 0.4 |
 | `top` of 1,000 jobs in one folder's databases; by host | | 6.3 to 6.8; 28 to 29 | The same |
 
-The last row showed that a chain's jobs were still read one after another. They are now opened and ranked on all cores, which was timed only on a busy machine.
+The last row showed that a chain's jobs were still read one after another. They are now opened and ranked on all cores, which was timed only on a busy machine: 200 jobs by host take 6.7 s on one core, and 1.1 on eight.
 There, the report of a solver's 564,000 generations took 2.3 s where it had taken 8.7, before its phases were made cheaper.
 
 ## What is left
