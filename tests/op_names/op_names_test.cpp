@@ -89,6 +89,15 @@ TEST(OpNames, NamesakesAddTheCallersThatTellThemApart) {
   EXPECT_EQ(namesakes_work_label(&first, second).name(), "step:7-8 (sum to sum)");
 }
 
+TEST(OpNames, LoseAModuleOrTheirEndButNeverTheirFront) {
+  const std::string longest = "compute" + std::string(56, '_');
+  EXPECT_EQ(call_label(site("MPI_Wait", {{"oce_ale_pressure_bv_module::compute_neutral_slope", 7}}))
+                .name(),
+            "MPI_Wait in compute_neutral_slope:7");
+  EXPECT_EQ(call_label(site("MPI_Wait", {{longest, 7}})).name(),
+            "MPI_Wait in " + longest.substr(0, 46) + "..:7");
+}
+
 TEST(OpNames, FitTheStore) {
   const auto deep = [](char letter) {
     std::vector<std::pair<std::string, int>> path{{std::string(300, 'm'), 2'000'000'000 + letter}};

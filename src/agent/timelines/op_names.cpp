@@ -23,8 +23,15 @@ std::string_view last_bytes(std::string_view text, std::size_t count) {
   return text.substr(text.size() - std::min(text.size(), count));
 }
 
+// A long one loses its module first, and then its end. Code without symbols keeps its offset.
 std::string function_of(const Frame& frame) {
-  return std::string(last_bytes(frame.place.function, kMostFunctionBytes));
+  std::string_view name = frame.place.function;
+  if (name.size() <= kMostFunctionBytes || name.find("+0x") != std::string_view::npos)
+    return std::string(last_bytes(name, kMostFunctionBytes));
+  if (const std::size_t scope = name.rfind("::"); scope != std::string_view::npos)
+    name.remove_prefix(scope + 2);
+  if (name.size() <= kMostFunctionBytes) return std::string(name);
+  return fmt::format("{}..", name.substr(0, kMostFunctionBytes - 2));
 }
 
 std::string with_line(const Frame& frame) {

@@ -124,9 +124,34 @@ std::string cause_text(const Culprit& culprit, std::string_view node_word,
   return fmt::format("{} {} {}, {}", what, node_word, raw(culprit.node), excess);
 }
 
+namespace {
+
+bool is_in_name(char one) {
+  return std::isalnum(static_cast<unsigned char>(one)) != 0 || one == '_';
+}
+
+// Or classes.
+std::string without_modules(std::string_view op) {
+  std::string text;
+  for (const char one : op) {
+    text += one;
+    if (!text.ends_with("::")) continue;
+    text.resize(text.size() - 2);
+    while (!text.empty() && is_in_name(text.back())) text.pop_back();
+  }
+  return text;
+}
+
+}  // namespace
+
 std::string last_columns(std::string_view text, std::size_t columns) {
   constexpr std::string_view kCut = "...";
   if (columns_of(text) <= columns) return std::string(text);
+  const bool is_op = text.find(" > ") != std::string_view::npos ||
+                     text.find(" to ", text.find(" (")) != std::string_view::npos;
+  std::string shorter = is_op ? without_modules(text) : std::string(text);
+  text = shorter;
+  if (columns_of(text) <= columns) return shorter;
   const auto continues = [](char byte) {
     return (static_cast<unsigned char>(byte) & 0xc0) == 0x80;
   };
@@ -136,7 +161,7 @@ std::string last_columns(std::string_view text, std::size_t columns) {
   // A cause ends with its rank and its excess, which matter more.
   const std::string_view culprit = text.substr(std::min(text.rfind(") on "), text.size()));
   if (text.find(' ') == std::string_view::npos || lead.size() > text.find(' ') + 3 ||
-      lead.find(':') == std::string_view::npos ||
+      (lead.find(':') == std::string_view::npos && !(is_op && lead.ends_with(" ("))) ||
       columns_of(lead) + kCut.size() + columns_of(culprit) > columns) {
     lead = {};
   }
@@ -144,6 +169,10 @@ std::string last_columns(std::string_view text, std::size_t columns) {
   columns -= columns_of(lead);
   while (!text.empty() && (continues(text.front()) || columns_of(text) + kCut.size() > columns)) {
     text.remove_prefix(1);
+  }
+  // The end of a routine's name would read as another's.
+  if (is_op && is_in_name(shorter[shorter.size() - text.size() - 1])) {
+    while (!text.empty() && is_in_name(text.front())) text.remove_prefix(1);
   }
   return fmt::format("{}{}{}", lead, kCut, text);
 }

@@ -43,7 +43,7 @@ std::string cause_text(const Culprit& culprit, std::string_view node_word,
 
 inline constexpr std::size_t kTerminalColumns = 120;
 // Printable text, cut to that many columns. A path loses its start, since its end says most.
-// An op keeps the routine and lines that it leads with, and loses its middle.
+// An op loses its modules, and then whole names from its middle.
 std::string last_columns(std::string_view text, std::size_t columns);
 // Quoted, unless a shell would take it as it is.
 std::string shell_word(std::string_view text);
