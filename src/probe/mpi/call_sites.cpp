@@ -74,19 +74,24 @@ const KnownStacks::Stack* CallSites::stack_of(const Caller& caller, std::string_
   KnownStacks::Stack* const stack =
       stacks_.add(caller, search, frames_.words().subspan(frames_.words().empty() ? 0 : 1));
   if (stack == nullptr) return nullptr;
-  stack->frames = timeline::hash_bytes(frames_.note().view());
+  stack->frames = mixed(timeline::hash_bytes(frames_.note().view()), frames_.callers_hash());
+  stack->deep = frames_.words().size() > kInnerFrames;
   if (!frames_.is_pythons() || *caller.call == 0) {
     stack->site = index_of(frames_, caller.call, !region.empty());
   }
   return stack;
 }
 
-SiteIndex CallSites::python_site(const Caller& caller, std::uint64_t frames) {
+SiteIndex CallSites::python_site(const Caller& caller, const KnownStacks::Stack* stack) {
   if (python_sites_.size() == kMostPythonStacks) python_sites_.clear();
-  SiteIndex* const site = python_sites_.insert(mixed(python_stack_hash(kInnerFrames), frames));
+  // A library that is some frames deep may make thousands of calls for one of Python's.
+  const bool deep = stack != nullptr && stack->deep;
+  SiteIndex* const site = python_sites_.insert(
+      mixed(python_stack_hash(SiteFrames::kMostPythonFrames, deep ? 1 : kInnerFrames),
+            stack != nullptr ? stack->frames : 0));
   if (site != nullptr && *site == 0) {
     frames_.unwind(caller.call, {}, caller.stack);
-    add_python_frames(frames_.note(), kInnerFrames);
+    frames_.add_pythons_frames();
     *site = index_of(frames_, caller.call, false);
   }
   return site != nullptr ? *site : 0;
@@ -95,7 +100,7 @@ SiteIndex CallSites::python_site(const Caller& caller, std::uint64_t frames) {
 OpIndex CallSites::find(const Caller& caller, std::string_view region) {
   const KnownStacks::Stack* stack = stack_of(caller, region);
   if (stack != nullptr && stack->site != 0) return advance(caller, stack->site, stack->fingerprint);
-  return advance(caller, python_site(caller, stack != nullptr ? stack->frames : 0), {});
+  return advance(caller, python_site(caller, stack), {});
 }
 
 void CallSites::begin_region() {

@@ -45,6 +45,7 @@ class KnownStacks {
     std::uint64_t frames = 0;      // A hash of them and the call.
     std::uint32_t words = 0;       // Where all but its first begin in `words_`.
     timeline::SiteIndex site = 0;  // None if Python's frames are part of it.
+    bool deep = false;             // It has more frames than a name shows.
   };
   struct Search {
     const Stack* found = nullptr;  // Valid until the next add().

@@ -101,6 +101,23 @@ class Interpreter {
 
   // `visit` gets the texts of each frame's function and file, and its line.
   void each_frame(auto& memory, Address thread, std::size_t count, auto visit) const {
+    each_place(memory, thread, count, [&](Address code, long offset) {
+      const int line = line_of(memory, code, offset);
+      if (line > 0) visit(function_of(memory, code), file_of(memory, code), line);
+      return line > 0;
+    });
+  }
+
+  Address function_of(auto& memory, Address code) const {
+    return memory.read(code + name_in_code_);
+  }
+  Address file_of(auto& memory, Address code) const { return memory.read(code + file_in_code_); }
+  int first_line_of(auto& memory, Address code) const {
+    return memory.template read<int>(code + first_line_in_code_);
+  }
+
+  // `visit` gets each frame's code and the offset in that, and says whether the frame counts.
+  void each_place(auto& memory, Address thread, std::size_t count, auto visit) const {
     if (thread == 0) return;
     Address frame = memory.read(thread + layout_->frame_in_thread);
     if (layout_->through_c_frame) frame = memory.read(frame + layout_->frame_in_c_frame);
@@ -111,10 +128,7 @@ class Interpreter {
       // The interpreter has frames of its own between the program's.
       if (minor_ == 12 && memory.template read<char>(frame + kOwnerInFrame) == kOwnedByInterpreter)
         continue;
-      const int line = line_of(memory, frame, code);
-      if (line <= 0) continue;
-      visit(memory.read(code + name_in_code_), memory.read(code + file_in_code_), line);
-      --count;
+      if (visit(code, offset_of(memory, frame, code))) --count;
     }
   }
 
@@ -155,12 +169,15 @@ class Interpreter {
     return member->offset;
   }
 
-  [[nodiscard]] int line_of(auto& memory, Address frame, Address code) const {
+  [[nodiscard]] long offset_of(auto& memory, Address frame, Address code) const {
     const Address place = frame + layout_->instruction_in_frame;
     const Address instructions = code + OwnMemory::read(code_type_ + kSizeInType);
-    const long offset = minor_ >= 11 ? static_cast<long>(memory.read(place) - instructions)
-                                     : memory.template read<int>(place) * (minor_ == 10 ? 2L : 1L);
-    const int first_line = memory.template read<int>(code + first_line_in_code_);
+    return minor_ >= 11 ? static_cast<long>(memory.read(place) - instructions)
+                        : memory.template read<int>(place) * (minor_ == 10 ? 2L : 1L);
+  }
+
+  [[nodiscard]] int line_of(auto& memory, Address code, long offset) const {
+    const int first_line = first_line_of(memory, code);
     const Address table = memory.read(code + lines_in_code_);
     Address next = table + kBytesHead;
     const Address end = next + std::min(memory.read(table + kLengthInObject), kMostTableBytes);
@@ -219,21 +236,45 @@ bool python_frames_are_known() { return interpreter.known(); }
 
 long python_minor_version() { return interpreter.minor_version(); }
 
-std::uint64_t python_stack_hash(std::size_t frames) {
+std::uint64_t python_stack_hash(std::size_t frames, std::size_t spelt) {
   // Code that has been freed leaves its addresses to other code, so the texts' ends count too.
   constexpr Address kHashedCharacters = 16;
   std::uint64_t hash = 0;
+  std::size_t seen = 0;
   OwnMemory memory;
-  const auto add = [&](Address function, Address file, int line) {
-    for (const Address text : {function, file}) {
+  interpreter.each_place(memory, interpreter.own_thread(), frames, [&](Address code, long offset) {
+    for (const Address text :
+         {interpreter.function_of(memory, code), interpreter.file_of(memory, code)}) {
       hash = timeline::mixed(hash, text);
+      if (seen >= spelt) continue;
       interpreter.each_character(memory, text, kHashedCharacters,
                                  [&](char32_t point) { hash = 131 * hash + point; });
     }
-    hash = timeline::mixed(hash, line);
-  };
-  interpreter.each_frame(memory, interpreter.own_thread(), frames, add);
+    hash = timeline::mixed(
+        hash, code + (static_cast<Address>(interpreter.first_line_of(memory, code)) << 40));
+    hash = timeline::mixed(hash, offset);
+    ++seen;
+    return true;
+  });
   return hash;
+}
+
+bool add_python_callers(timeline::Note& site, std::size_t first, std::size_t end) {
+  OwnMemory memory;
+  bool fits = true;
+  std::size_t seen = 0;
+  const auto add = [&](Address function, Address /*file*/, int line) {
+    if (seen++ < first) return;
+    fits =
+        fits && seen <= end && site.view().size() + 2 * kMostCharacters < timeline::Note::kMaxBytes;
+    if (!fits) return;
+    site.fixed(std::uint16_t{0});
+    add_text(site, memory, function);
+    site.text("");
+    site.fixed(std::int32_t{line});
+  };
+  interpreter.each_frame(memory, interpreter.own_thread(), end + 1, add);
+  return fits;
 }
 
 void add_python_frames(timeline::Note& site, std::size_t frames) {

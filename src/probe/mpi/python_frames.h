@@ -15,8 +15,11 @@ bool python_frames_are_known();
 long python_minor_version();
 // These take so many of the calling thread's frames at most, innermost first. The hash holds within
 // this process.
-std::uint64_t python_stack_hash(std::size_t frames);
+// The names of the first `spelt` count too, which takes ten times as long as a frame without.
+std::uint64_t python_stack_hash(std::size_t frames, std::size_t spelt);
 void add_python_frames(timeline::Note& site, std::size_t frames);
+// Those from `first` up to `end`, without their files. False if the note has no room for all.
+bool add_python_callers(timeline::Note& site, std::size_t first, std::size_t end);
 
 // Lets the next find the calling thread, if that is the process's first.
 void note_python_thread();

@@ -44,7 +44,7 @@ void SiteFrames::unwind(std::string_view call, std::string_view region, const st
   recursion_ = recursion;
   stack_ = stack;
   callee_ = stack - 1;
-  pythons_ = cut_ = false;
+  pythons_ = has_pythons_ = cut_ = false;
   binding_words_ = words_used_ = frames_used_ = 0;
   _Unwind_Backtrace(
       [](_Unwind_Context* frame, void* self) {
@@ -69,7 +69,11 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
   const bool inner = frames_used_ < kInnerFrames;
   const bool again = !inner && std::ranges::count(frames(), address) > 0;
   if (again && recursion_ == Recursion::stop) return cut_ = true, false;
-  if (!inner && python_frames_are_known() && is_interpreter(address)) return false;
+  if (frames_used_ > 0 && python_frames_are_known() && is_interpreter(address)) {
+    // A program with the interpreter inside it has frames of its own there.
+    pythons_ = !is_interpreter(frames_[0]);
+    if (pythons_ || !inner) return false;
+  }
   const std::uintptr_t* const above = stack_ + (pointer - base) / sizeof base;
   const std::uintptr_t* const slot = return_slot(std::exchange(callee_, above), above, address);
   // MPI and a wrapper also lie between a callback and the program's call that led to it.
@@ -81,9 +85,8 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
   if (!programs) return true;
   if (frames_used_ == 0) code.note_as_programs();
   // mpi4py and ctypes only pass on Python's calls.
-  pythons_ =
-      inner && python_frames_are_known() &&
-      (code.file_contains("/libffi") || (frames_used_ == 0 && code.file_contains("/mpi4py/")));
+  pythons_ = python_frames_are_known() && (code.file_contains("/libffi") ||
+                                           (frames_used_ == 0 && code.file_contains("/mpi4py/")));
   if (!pythons_ && !again) frames_[frames_used_++] = address;
   cut_ = words_used_ == kMostWords;
   return !pythons_ && !cut_;
@@ -103,11 +106,29 @@ void SiteFrames::add_naming_frames() {
   for (; left > 0 && own != all.end() && in_executable(*own); --left) add_to_note(*own++);
 }
 
+// Behind a deep library they follow its entry point, as an executable's frames do.
+void SiteFrames::add_pythons_frames() {
+  if (frames_used_ >= kInnerFrames) add_to_note(frames().back());
+  add_python_frames(note_, kInnerFrames);
+  has_pythons_ = true;
+}
+
 void SiteFrames::add_callers() {
-  if (frames_used_ <= kInnerFrames && !cut_) return;
+  // Python's texts may have filled two thirds of the note.
+  constexpr std::size_t kMostBeforePythons = 96;
+  const std::size_t short_bytes = note_.view().size();
   note_.fixed(timeline::kCallersFollow);
-  for (const std::uintptr_t address : frames().subspan(kInnerFrames)) add_to_note(address);
-  if (cut_) note_unknown_callers();
+  const auto callers = frames().subspan(std::min(frames_used_, kInnerFrames));
+  bool cut = cut_ || (has_pythons_ && callers.size() > kMostBeforePythons);
+  for (const std::uintptr_t address :
+       callers.first(std::min(callers.size(), has_pythons_ ? kMostBeforePythons : kMostWords)))
+    add_to_note(address);
+  if (has_pythons_ && !cut)
+    cut = !add_python_callers(note_, frames_used_ >= kInnerFrames ? 0 : kInnerFrames,
+                              kMostPythonFrames);
+  if (cut) note_unknown_callers();
+  if (note_.view().size() == short_bytes + sizeof timeline::kCallersFollow)
+    note_.cut_to(short_bytes);
 }
 
 void SiteFrames::leave_out_callers(std::size_t short_bytes) {
