@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clock/time.h"
+#include "record/host_settings.h"
 #include "timeline/segment_reader.h"
 #include "timeline/turn_log.h"
 
@@ -29,6 +30,8 @@ class HostView {
   virtual bool is_suspended(NodeId /*rank*/) { return false; }
   // Which ends the ranks in no order that says anything of them.
   virtual bool lost_launcher() { return false; }
+  // It takes a few milliseconds.
+  virtual HostSettings settings() { return {}; }
   // Never empty. Innermost first: there are several if the call was inlined.
   virtual const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress&) = 0;
   // Innermost first, as far as they can be found. The sample may be overwritten meanwhile.

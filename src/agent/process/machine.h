@@ -3,6 +3,7 @@
 
 #include "agent/host_view.h"
 #include "agent/process/known_places.h"
+#include "agent/process/rank_settings.h"
 #include "agent/process/unwinder.h"
 #include "clock/ticks.h"
 #include "job/environment.h"
@@ -28,6 +29,7 @@ class Machine final : public HostView {
   bool is_stopped(NodeId rank) override;
   bool is_suspended(NodeId rank) override;
   bool lost_launcher() override { return launcher_was_killed(); }
+  HostSettings settings() override { return settings_of_ranks(processes_); }
   const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress& address) override;
   std::vector<timeline::ReturnAddress> unwind(NodeId rank, const timeline::Sample& sample) override;
 

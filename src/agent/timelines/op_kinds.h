@@ -52,10 +52,14 @@ class OpKinds {
 
   // The first site in a module reads its symbols.
   const SiteName& name(const timeline::Site& site, const Program& program = {});
-  // Empty unless a rank of this host has made that call.
-  [[nodiscard]] Label path_of(std::uint64_t site) const {
-    const auto found = names_.find(site);
-    return found != names_.end() ? found->second.path : Label();
+  // These two are empty unless a rank of this host has made that call.
+  [[nodiscard]] const SiteName* site(std::uint64_t identity) const {
+    const auto found = names_.find(identity);
+    return found != names_.end() ? &found->second : nullptr;
+  }
+  [[nodiscard]] Label path_of(std::uint64_t identity) const {
+    const SiteName* found = site(identity);
+    return found != nullptr ? found->path : Label();
   }
   // `region` began the innermost region. Any may be null, and `to` is for ops that did not fit.
   const OpKind& kind(const SiteName* from, const SiteName* to, const SiteName* region);

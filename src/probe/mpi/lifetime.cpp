@@ -1,5 +1,6 @@
 #include "probe/mpi/lifetime.h"
 
+#include "probe/mpi/library_version.h"
 #include "probe/mpi/process.h"
 #include "timeline/thread_peek.h"
 
@@ -24,6 +25,7 @@ void note_entering_init() {
 
 void note_leaving_init() {
   timeline::Lifetime& life = process.segment->lifetime;
+  copy_release_name(life.mpi_version);
   const std::int64_t now_ns = System::read_ns(CLOCK_BOOTTIME);
   life.age_ns = now_ns - process_born_ns;
   life.in_init_ns = now_ns - entered_init_ns;
