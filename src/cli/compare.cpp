@@ -43,6 +43,13 @@ Action define_compare(CLI::App& command) {
   add_window_option(command, "--after", flags->windows.after, "Only these of AFTER");
   add_store_options(command, flags->store);
   add_step_options(command, *flags);
+  command
+      .add_option_function<std::string>(
+          "--by", [flags](const std::string& by) { flags->windows.by_routine = by == "routine"; },
+          "A row for each (default: op)")
+      ->type_name("")
+      ->check(CLI::IsMember({"op", "routine"}));
+  add_routine_option(command, flags->windows.routine);
   add_limit_option(command, flags->limit, "How many ops, and how many nodes");
   add_json_flag(command, flags->json);
   return [flags, &command] {

@@ -7,6 +7,7 @@
 #include "query/commands/experiment/experiment_sums.h"
 #include "query/commands/profile/job_profile.h"
 #include "query/read/words.h"
+#include "query/routines/routine_profile.h"
 #include "query/steps/components.h"
 
 namespace lastin::cli {
@@ -23,21 +24,23 @@ std::optional<NodeSet> chosen_nodes(Reading& flags, const query::Source& source)
 Action define_profile(CLI::App& command) {
   struct Flags : Reading {
     std::string by = "op";
+    std::optional<std::string> routine;
     bool summary = false;
     bool job = false;
     std::uint64_t limit = 20;
   };
   const auto flags = std::make_shared<Flags>();
   add_barrier_options(command, *flags)->description("A barrier (default: step, or the longest)");
-  CLI::Option* by = command.add_option("--by", flags->by, "A row for each (default: op)")
-                        ->type_name("")
-                        ->check(CLI::IsMember({"op", "node", "rank", "host", "component"}));
+  CLI::Option* by =
+      command.add_option("--by", flags->by, "A row for each (default: op)")
+          ->type_name("")
+          ->check(CLI::IsMember({"op", "routine", "node", "rank", "host", "component"}));
   command.add_flag("--summary", flags->summary, "Elapsed time, load balance and efficiency")
-      ->excludes(by);
+      ->excludes(by, add_routine_option(command, flags->routine));
   add_limit_option(command, flags->limit, "How many rows; JSON has all unless this is given");
   add_range_options(command, flags->range);
   command.add_flag("--job", flags->job, "An MPI job's time before, in and after its steps")
-      ->excludes("--by", "--summary", "--limit", "--from", "--to");
+      ->excludes("--by", "--summary", "--routine", "--limit", "--from", "--to");
   add_json_flag(command, flags->json);
   return [flags, limit = command.get_option("--limit")] {
     const auto experiment = flags->experiment();
@@ -52,8 +55,7 @@ Action define_profile(CLI::App& command) {
     const auto rows_of = [&](const query::Source& job, query::Range range) {
       const std::optional<NodeSet> nodes = chosen_nodes(*flags, job);
       return flags->summary ? query::profile_summary(job, range, nodes)
-             : by_component ? query::profile_by_component(job, range)
-                            : query::profile(job, query::parse_by(flags->by), range, nodes);
+                            : query::profile_by_word(job, flags->by, range, flags->routine, nodes);
     };
     query::Listing<query::Json> listing =
         experiment ? query::experiment_profile(*experiment, flags->range, rows_of)
@@ -64,10 +66,12 @@ Action define_profile(CLI::App& command) {
       return 0;
     }
     const std::size_t all = listing.items.size();
-    if (!flags->json || limit->count() > 0) listing.items.resize(std::min(all, flags->limit));
+    const bool by_routine = flags->by == "routine";
+    if (!flags->json || limit->count() > 0) query::keep_first_rows(listing.items, flags->limit);
     print_rows(listing, flags->json, [&](const auto& rows) {
       const std::size_t hidden = all - rows.size();
       return (by_component ? query::profile_by_component_text(rows, noun)
+              : by_routine ? query::routine_profile_text(rows, source.run->mpi)
                            : query::profile_text(rows, query::parse_by(flags->by), noun)) +
              (hidden == 0 ? "" : fmt::format("And {} more: --limit shows them.\n", hidden));
     });

@@ -102,6 +102,11 @@ void add_range_options(CLI::App& command, query::Range& range) {
                         "The last generation, inclusive (default: the last one known)");
 }
 
+CLI::Option* add_routine_option(CLI::App& command, std::optional<std::string>& routine) {
+  return command.add_option("--routine", routine, "Only this routine or region, and what it calls")
+      ->type_name("NAME");
+}
+
 void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string& help) {
   command.add_option("--limit", limit, help)
       ->type_name("N")

@@ -49,6 +49,7 @@ void add_step_options(CLI::App& command, Reading& reading);
 void add_range_options(CLI::App& command, query::Range& range);
 CLI::Option* add_generation_option(CLI::App& command, const std::string& name,
                                    std::optional<Generation>& generation, const std::string& help);
+CLI::Option* add_routine_option(CLI::App& command, std::optional<std::string>& routine);
 void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string& help);
 
 // To standard output, at once.

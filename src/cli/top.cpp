@@ -35,6 +35,7 @@ Action define_top(CLI::App& command) {
           [&filter](const std::string& word) { filter.kind = query::parse_cause_kind(word); },
           "The same for a kind of cause")
       ->type_name("op|message|relay|profiler|unknown");
+  add_routine_option(command, options->routine);
   add_json_flag(command, reading->json);
   return [reading, options] {
     const auto experiment = reading->experiment();

@@ -24,6 +24,7 @@
 #include "query/commands/why/phases.h"
 #include "query/live/barrier_status.h"
 #include "query/live/catalog.h"
+#include "query/routines/routine_profile.h"
 #include "query/steps/components.h"
 #include "query/steps/step_source.h"
 #include "query/totals/at_time.h"
@@ -80,6 +81,7 @@ Response top_of(const std::function<std::vector<query::Source>()>& open, const C
                             .range = call.range(),
                             .filter = {.host = call.text("host"), .op = call.text("op")}};
   options.limit = call.limit();
+  options.routine = call.text("routine");
   if (const auto kind = call.text("kind")) options.filter.kind = query::parse_cause_kind(*kind);
   if (const auto node = call.text("node")) options.filter.node = parse_node(*node);
   std::istringstream except(call.text("except").value_or(""));
@@ -91,14 +93,7 @@ Response top_of(const std::function<std::vector<query::Source>()>& open, const C
     return json(query::ranking_json(query::experiment_top(*experiment, options)));
   const std::vector<query::Source> sources = open();
   const query::Ranking found = query::top(sources, options);
-  if (options.by != query::By::step) return json(query::ranking_json(found));
-  if (!found.items.empty() || !options.filter.on_path || sources.size() != 1 ||
-      !sources[0].log.holds_steps())
-    return rows(found);
-  // A step's record holds only one of its generations' chains.
-  const query::Stretch stretch = query::generations_of(sources[0], options.range);
-  options.range = stretch.range;
-  return rows(query::top({&stretch.source, 1}, options));
+  return options.by == query::By::step ? rows(found) : json(query::ranking_json(found));
 }
 
 Response run_top(const Call& call) {
@@ -112,21 +107,20 @@ Response top(const Call& call) {
 Response profile(const Call& call) {
   const auto by = call.text("by");
   if (by && call.flag("summary")) throw BadInput("give by or summary=true, not both");
+  if (call.text("routine") && call.flag("summary")) throw BadInput("a routine has no summary");
   const auto rows_of = [&](const query::Source& source, query::Range range) {
     std::optional<NodeSet> nodes;
     if (const auto name = call.text("component"))
       nodes = query::ranks_of_component(*source.reader, *source.run, *name);
     if (call.flag("summary")) return query::profile_summary(source, range, nodes);
-    return by == "component"
-               ? query::profile_by_component(source, range)
-               : query::profile(source, query::parse_by(by.value_or("op")), range, nodes);
+    return query::profile_by_word(source, by.value_or("op"), range, call.text("routine"), nodes);
   };
   const auto experiment = call.experiment();
   Listing<Json> listing = experiment ? query::experiment_profile(*experiment, call.range(), rows_of)
                                      : rows_of(call.source(), call.range());
   if (call.text("limit")) {
     query::check_limit(call.limit(), query::kMaxTopRows, "the limit");
-    listing.items.resize(std::min(listing.items.size(), call.limit()));
+    query::keep_first_rows(listing.items, call.limit());
   }
   return rows(listing);
 }
@@ -177,7 +171,9 @@ query::Source namesake(const query::Source& source, const std::string& run, cons
 Response compare(const Call& call) {
   const auto before = call.text("before");
   if (!before) throw BadInput("name the run to compare with, as in ?before=RUN");
-  query::Windows windows{call.range(), call.range()};
+  const std::string by = call.text("by").value_or("op");
+  if (by != "op" && by != "routine") throw BadInput("by must be op or routine");
+  query::Windows windows{call.range(), call.range(), call.text("routine"), by == "routine"};
   if (const auto from = call.number("before_from")) windows.before.from = Generation{*from};
   if (const auto to = call.number("before_to")) windows.before.to = Generation{*to};
   const query::Source after = call.source();
@@ -199,6 +195,10 @@ Response explanation(const Call& call) {
 }
 
 Response phases(const Call& call) { return json(query::phases(call.source(), call.generation())); }
+
+Response routines(const Call& call) {
+  return rows(query::routines_against_usual(call.source(), call.generation()));
+}
 
 template <query::Direction kDirection>
 Response slow_neighbour(const Call& call) {
@@ -263,8 +263,8 @@ const std::vector<Route>& routes() {
     return rest;
   };
   const auto ranking = [] {
-    return std::vector<std::string_view>{"by",   "from", "to", "limit",  "node",
-                                         "host", "kind", "op", "except", "on_path"};
+    return std::vector<std::string_view>{"by",   "from", "to",     "limit",   "node",   "host",
+                                         "kind", "op",   "except", "on_path", "routine"};
   };
   static const std::vector<Route> table{
       {{"api", "runs"}, {}, runs},
@@ -273,7 +273,7 @@ const std::vector<Route>& routes() {
       {{"api", "runs", "RUN", "status"}, {}, status},
       {{"api", "runs", "RUN", "top"}, ranking(), run_top},
       {of_barrier({"top"}), ranking(), top},
-      {of_barrier({"profile"}), {"by", "summary", "from", "to", "limit"}, profile},
+      {of_barrier({"profile"}), {"by", "summary", "from", "to", "limit", "routine"}, profile},
       {of_barrier({"job"}), {}, job},
       {of_barrier({"components"}), {}, components},
       {of_barrier({"overview"}), {"from", "to", "buckets"}, overview},
@@ -281,13 +281,14 @@ const std::vector<Route>& routes() {
       {of_barrier({"breakdown"}), {"from", "to", "columns"}, breakdown},
       {of_barrier({"at"}), {"time"}, at_time},
       {of_barrier({"compare"}),
-       {"before", "limit", "from", "to", "before_from", "before_to"},
+       {"before", "limit", "from", "to", "before_from", "before_to", "by", "routine"},
        compare},
       {of_barrier({"export"}), {"format", "by", "from", "to"}, exported},
       {of_barrier({"generations"}), {"from", "to", "chains"}, generations},
       {of_barrier({"generations", "G"}), {}, why},
       {of_barrier({"generations", "G", "explanation"}), {}, explanation},
       {of_barrier({"generations", "G", "phases"}), {}, phases},
+      {of_barrier({"generations", "G", "routines"}), {}, routines},
       {of_barrier({"generations", "G", "next-slow"}),
        {},
        slow_neighbour<query::Direction::forward>},
@@ -310,9 +311,9 @@ const Route& find_route(const Request& request) {
 
 bool reads_totals(const Route& route, const Call& call) {
   const std::string_view last = route.path.back();
-  return last == "top" ? call.text("by").value_or("step") != "step"
+  return last == "top" ? call.text("by").value_or("step") != "step" || call.text("routine")
                        : last == "job" || last == "profile" || last == "breakdown" ||
-                             last == "compare" || last == "heatmap";
+                             last == "compare" || last == "heatmap" || last == "routines";
 }
 
 // A misspelt `from` would otherwise give an answer about the whole run.

@@ -16,6 +16,7 @@
 #include "query/commands/why/phases.h"
 #include "query/live/catalog.h"
 #include "query/read/spare_cores.h"
+#include "query/routines/routine_profile.h"
 #include "query/steps/derived_steps.h"
 #include "serve/message.h"
 #include "serve/page.h"
@@ -33,6 +34,7 @@ constexpr std::uint64_t kStepsOfCulprit = 50;
 // So many of a list's steps come before those of the chart.
 constexpr std::size_t kFirstSlowSteps = 50;
 constexpr std::size_t kFirstStepsOfCulprit = 3;
+constexpr std::size_t kStepsWithRoutines = 10;
 constexpr std::size_t kMostReportSteps = 1000;
 // More than the list of them takes, which is added last.
 constexpr std::size_t kSlowListBytes = 32 * kMostReportSteps;
@@ -102,8 +104,10 @@ class Report {
       if (bucket["slow"] > 0) steps_.push_back(bucket["slowest"]);
     }
     steps_.insert(steps_.end(), later.begin(), later.end());
-    for (const char* question : {"profile?by=op", "profile?by=node"})
-      add_table(question, std::move(main.at(question)));
+    add_delays_of(main.at("profile?by=op").at("rows"));
+    for (const char* question : {"profile?by=op", "profile?by=routine", "profile?by=node"}) {
+      if (main.contains(question)) add_table(question, std::move(main[question]));
+    }
     add_steps();
     return fmt::format(kReportPage, page_style(), fmt::join(answers_, ",\n"), page_script());
   }
@@ -139,6 +143,8 @@ class Report {
     if (source_.run->mpi) {
       questions.emplace_back("profile?by=component",
                              [&] { return rows(query::profile_by_component(source_, {})); });
+      questions.emplace_back("profile?by=routine",
+                             [&] { return rows(query::profile_by_routine(source_, {})); });
       questions.emplace_back("job", [&] { return rows(query::job_profile(source_)); });
     }
     for (const std::string_view by : kRankings) {
@@ -158,6 +164,7 @@ class Report {
   Json add(std::string_view question, Json answer) {
     if (!answer["doubt"].is_null()) throw Unsure(answer["doubt"].get<std::string>());
     answers_.push_back(entry(question, answer));
+    added_.emplace(question);
     room_bytes_ -= std::min(room_bytes_, answers_.back().size() + 2);
     return answer;
   }
@@ -216,6 +223,19 @@ class Report {
     }
   }
 
+  // The first rows of the table of ops lead to the steps that they delayed.
+  void add_delays_of(const Json& ops) {
+    Questions questions;
+    for (std::size_t i = 0; i < std::min(ops.size(), kReportCulprits); ++i) {
+      auto asked = ops[i]["noise_ns"] > 0 ? steps_of("op", ops[i]) : std::nullopt;
+      if (asked && !added_.contains(asked->first)) questions.push_back(std::move(*asked));
+    }
+    for (auto& [question, answer] : answer_together(questions)) {
+      const Json steps = add(question, std::move(answer))["rows"];
+      if (!steps.empty()) steps_.push_back(steps[0]["generation"]);
+    }
+  }
+
   [[nodiscard]] std::optional<Questions::value_type> steps_of(std::string_view by,
                                                               const Json& culprit) const {
     if (by == "link" || by == "file" || (by == "host" && culprit["host"].is_null())) return {};
@@ -238,12 +258,16 @@ class Report {
     return {{question, [this, options] { return ranking(options); }}};
   }
 
-  [[nodiscard]] StepEntries entries_of(Generation step) const {
+  [[nodiscard]] StepEntries entries_of(Generation step, bool with_routines) const {
     const query::Answer answer = query::why(source_, step);
     const std::string route = fmt::format("generations/{}/", raw(step));
     std::string text = entry(route + "explanation", query::explain_json(source_, answer));
     if (answer.record.step) text += ",\n" + entry(route + "phases", query::phases(source_, step));
-    return {std::move(text), is_slow(answer.record)};
+    if (answer.record.step && with_routines) {
+      text += ",\n" + entry(route + "routines",
+                            query::rows_json(query::routines_against_usual(source_, step)));
+    }
+    return {std::move(text), query::is_over_a_tenth_longer(answer.record)};
   }
 
   void add_steps() {
@@ -255,8 +279,9 @@ class Report {
     for (std::size_t next = 0; next < steps_.size(); ++next, ahead.pop_back()) {
       if (ahead.empty()) {
         ahead.resize(std::min(steps_.size() - next, kStepsToAThread * query::reading_threads()));
-        query::on_spare_cores(
-            ahead.size(), [&](std::size_t i) { ahead.rbegin()[i] = entries_of(steps_[next + i]); });
+        query::on_spare_cores(ahead.size(), [&](std::size_t i) {
+          ahead.rbegin()[i] = entries_of(steps_[next + i], next + i < kStepsWithRoutines);
+        });
       }
       StepEntries& step = ahead.back();
       if (step.text.size() + kSlowListBytes > room_bytes_) break;
@@ -272,6 +297,7 @@ class Report {
   std::optional<NodeSet> nodes_;
   std::size_t room_bytes_;
   std::vector<std::string> answers_;
+  std::set<std::string> added_;    // Their questions, but for those about one step.
   std::vector<Generation> steps_;  // That a view leads to, the most wanted first.
 };
 

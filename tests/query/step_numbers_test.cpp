@@ -17,6 +17,7 @@
 #include "query/live/catalog.h"
 #include "query/read/sweep.h"
 #include "query/steps/step_source.h"
+#include "record/call_tree.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
 #include "support/built_files.h"
@@ -81,6 +82,7 @@ class StepNumbers : public testing::Test {
                         .duration_ns = work_ns,
                         .ready_last = NodeId{path == kSetUp ? 1U : 0U},
                         .cause = std::exchange(next_cause, {}),
+                        .chains = std::exchange(next_chains, {}),
                         .call = Label(path)};
     sink_.down = fate == Fate::unstored;
     if (fate == Fate::overwritten) {
@@ -137,6 +139,21 @@ class StepNumbers : public testing::Test {
       marked_from > 0 ? marked_step(marked_from + n, work) : work();
     }
   }
+  // Each op lies in a routine of its own, which its caller calls from `main`.
+  void save_callers(const std::map<std::string, std::pair<std::string, Nanos>>& callers_and_work) {
+    CallTreeBuilder all;
+    for (const auto& [op, where] : callers_and_work) {
+      const std::uint64_t key = hash_name(op);
+      const std::uint32_t main = all.frame({0, all.name("main"), hash_name(where.first)});
+      const std::uint32_t caller = all.frame({main, all.name(where.first), key});
+      const CallTree::Site from{all.frame({caller, all.name(op), 1})};
+      const CallTree::Site to{all.frame({caller, all.name(op), 2})};
+      all.tree.ops.push_back({key, stored_hash(Label(op)), 0, from, to});
+      all.tree.uses.push_back({key, 1, where.second});
+    }
+    all.tree.to_ns = now_ns_;
+    sink_.add_facts(std::string(kCallTreeLog), encode_call_tree(all.tree));
+  }
   void link_marks() { recorder_.may_mark(NodeId{1}); }
   // While the run goes on.
   Source main_steps_so_far() {
@@ -172,6 +189,7 @@ class StepNumbers : public testing::Test {
   std::string cache;
   Generation next{};
   std::optional<Cause> next_cause;
+  std::vector<Chain> next_chains;
   std::map<std::uint64_t, Generation> firsts;  // Of the model's own steps.
 
  private:
@@ -388,6 +406,113 @@ TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {
   end();
   EXPECT_EQ(recorded().progress().saved, 200U);
   EXPECT_TRUE(rival_loops(recorded()).empty());
+}
+
+TEST_F(StepNumbers, AStepIsPutDownToTheRoutineWhoseOpsTogetherLostMore) {
+  const auto lose = [&](CauseKind kind, const char* op, Nanos lost_ms) {
+    next_cause = {kind, {}, {}, Label(op), (10 + lost_ms) * kMilli, 10 * kMilli};
+    if (lost_ms == 0) next_cause.reset();
+    call(std::string("main:8 > ") + op + ":1 > MPI_Allreduce", (10 + lost_ms) * kMilli);
+  };
+  const std::map<std::uint64_t, Nanos> paused_ms{{20, 40}, {30, 200}, {40, 40}};
+  for (std::uint64_t n = 1; n <= 60; ++n) {
+    marked_step(n, [&] {
+      lose(CauseKind::relay, "halo", paused_ms.contains(n) ? paused_ms.at(n) : 0);
+      for (const char* op : {"advect", "mix"}) lose(CauseKind::op, op, n == 40 ? 35 : 0);
+      for (const char* op : {"gather", "pack", "write"})
+        lose(CauseKind::op, op, n == 20 || n == 30 ? 30 : 0);
+    });
+  }
+  save_callers({{"advect", {"ocean", 9}},
+                {"mix", {"ocean", 9}},
+                {"gather", {"output", 1}},
+                {"pack", {"output", 1}},
+                {"write", {"output", 1}}});
+  end();
+  const Source steps = recorded();
+  std::map<std::uint64_t, Json> leading;
+  const Ranking slowest = top({&steps, 1}, {.limit = 3});
+  for (const Json& row : slowest.items)
+    leading[row["generation"]] = row.value("leading_routine", Json());
+  EXPECT_EQ(leading.at(20), Json({{"routine", "output"}, {"excess_ns", 90 * kMilli}, {"ops", 3}}));
+  EXPECT_EQ(leading.at(30), Json()) << "the pause was longer";
+  EXPECT_EQ(leading.at(40), Json()) << "most of any step is no answer";
+  EXPECT_NE(top_text(slowest, By::step, "rank").find("output (3 ops), +90.0 ms"),
+            std::string::npos);
+  EXPECT_TRUE(explain(steps, why(steps, Generation{20}))
+                  .cause.starts_with("The routine that took longer is output (3 ops), +90.0 ms. "
+                                     "The largest single cause is rank 0"));
+}
+
+// Step 20 has most of it, though each of its generations has less than one of step 30's.
+TEST_F(StepNumbers, AnOpsStepsAreRankedByItsTimeInAllTheirGenerations) {
+  for (std::uint64_t n = 1; n <= 60; ++n) {
+    marked_step(n, [&] {
+      for (int turn = 0; turn < (n == 20 ? 9 : 3); ++turn) {
+        const Nanos work_ns = (n == 30 && turn == 0 ? 40 : 10) * kMilli;
+        next_chains = {{{{.op = Label("relax"), .duration_ns = work_ns}}}};
+        call("main:8 > solve:3 > MPI_Allreduce", work_ns);
+      }
+      if (n != 40) return;
+      next_cause = {.op = Label("output (seldom run)"), .duration_ns = 5 * kMilli};
+      next_chains = {{{{.op = Label("write"), .duration_ns = 5 * kMilli}}}};
+      call("main:9 > output:3 > MPI_Barrier", 5 * kMilli);
+    });
+  }
+  end();
+  const Source steps = recorded();
+  const auto steps_of = [&](const char* op) {
+    std::ostringstream rows;
+    for (const Json& row :
+         top({&steps, 1}, {.filter = {.op = op, .on_path = true}, .limit = 3}).items)
+      rows << row["generation"] << ' ' << row["cause"]["excess_ns"].get<Nanos>() / kMilli << ';';
+    return rows.str();
+  };
+  EXPECT_EQ(steps_of("relax"), "20 90;30 60;1 30;");
+  EXPECT_EQ(steps_of("output (seldom run)"), "40 5;");
+}
+
+TEST_F(StepNumbers, TheNextSlowStepIsAnyThatTookATenthLongerThoughJitterExplainsIt) {
+  for (std::uint64_t n = 1; n <= 3'000; ++n) {
+    const auto work_ms = static_cast<Nanos>(100 + hash_name(std::to_string(n * n)) % 61);
+    marked_step(n, [&] { call("main:8 > MPI_Allreduce", work_ms * kMilli); });
+  }
+  end();
+  const Source steps = recorded();
+  std::optional<Generation> last;
+  std::size_t explained = 0;
+  for (Generation step{1'000}; step < Generation{1'100}; step = step + 1) {
+    const Record record = why(steps, step).record;
+    if (10 * record.duration_ns <= 11 * record.usual_ns.value()) continue;
+    explained += is_slow(record) ? 0 : 1;
+    if (last) {
+      EXPECT_EQ(next_slow(steps, *last, Direction::forward), step);
+      EXPECT_EQ(next_slow(steps, step, Direction::back), last);
+    }
+    last = step;
+  }
+  EXPECT_GT(explained, 3U);
+}
+
+TEST_F(StepNumbers, ARankingTellsHowManyStepsNameARankThatIsLateInAll) {
+  for (std::uint64_t n = 1; n <= 150; ++n) {
+    marked_step(n, [&] {
+      const Nanos work_ns = (n % 50 == 0 ? 90 : 20) * kMilli;
+      next_cause = {.node = NodeId{1},
+                    .peer = NodeId{1},
+                    .op = Label("ice"),
+                    .duration_ns = work_ns,
+                    .typical_ns = 10 * kMilli};
+      call("main:8 > MPI_Allreduce", work_ns);
+    });
+  }
+  end();
+  const Source steps = recorded();
+  const Json row = top({&steps, 1}, {.by = By::node}).items.at(0);
+  const std::size_t listed =
+      top({&steps, 1}, {.filter = {.node = NodeId{1}}, .limit = 1'000}).items.size();
+  EXPECT_GT(row["steps"], listed);
+  EXPECT_EQ(row["named_steps"], listed);
 }
 
 // A step sums the runs of an op into one cause, which has room for one file.

@@ -87,7 +87,8 @@ class Search {
   }
   [[nodiscard]] bool fits(CauseKind kind, const Label& op) const {
     return filter_.kind.value_or(kind) == kind &&
-           (!filter_.op || (kind == CauseKind::op && op.name() == *filter_.op));
+           (!filter_.op || (kind == CauseKind::op && op.name() == *filter_.op)) &&
+           (!filter_.among_ops || (kind == CauseKind::op && filter_.among_ops(op)));
   }
   [[nodiscard]] bool fits(const Cause& cause) const {
     return (!by_node() || (cause.charged_to_node() && fits(cause.node))) &&
@@ -112,16 +113,19 @@ class Search {
 
   void consider(const Record& record) {
     const Cause* shown = record.cause && !filter_.any() ? &*record.cause : nullptr;
+    Rank rank{beyond_usual_ns(record), record.generation};
     if (filter_.any()) {
+      std::map<std::uint64_t, Nanos> by_op_ns;
       record.each_cause([&](const Cause& cause) {
-        if (fits(cause) && (shown == nullptr || cause.excess_ns() > shown->excess_ns())) {
-          shown = &cause;
-        }
+        if (!fits(cause)) return;
+        if (filter_.among_ops)
+          by_op_ns[cause.op.hash()] = std::max(by_op_ns[cause.op.hash()], cause.excess_ns());
+        if (shown == nullptr || cause.excess_ns() > shown->excess_ns()) shown = &cause;
       });
       if (shown == nullptr) return;
+      rank.score = filter_.among_ops ? 0 : shown->excess_ns();
+      for (const auto& [op, excess_ns] : by_op_ns) rank.score = add_times(rank.score, excess_ns);
     }
-    const Rank rank{filter_.any() ? shown->excess_ns() : beyond_usual_ns(record),
-                    record.generation};
     if (!gets_in(rank)) return;
     found_.emplace(rank, RankedStep{rank.score, record,
                                     shown != nullptr ? std::optional(*shown) : std::nullopt});
@@ -153,13 +157,17 @@ class Search {
     for (const NodeTally& tally : summary.tallies.nodes) {
       if (fits(tally.node)) nodes.merge(tally.blame);
     }
+    Nanos together_ns = 0;
     for (const OpTally& tally : summary.tallies.ops) {
-      if (fits(tally.kind, tally.op)) ops.merge(tally.blame);
+      if (tally.blame.steps == 0 || !fits(tally.kind, tally.op)) continue;
+      ops.merge(tally.blame);
+      together_ns = add_times(together_ns, std::max<Nanos>(tally.blame.worst.excess_ns, 0));
     }
     if (!by_node()) nodes = ops;
     if (nodes.steps == 0 || ops.steps == 0) return;
-    const Rank best = std::max(Rank{nodes.worst.excess_ns, nodes.worst_at},
-                               Rank{ops.worst.excess_ns, ops.worst_at});
+    const Rank best = filter_.among_ops ? Rank{together_ns, ops.first}
+                                        : std::max(Rank{nodes.worst.excess_ns, nodes.worst_at},
+                                                   Rank{ops.worst.excess_ns, ops.worst_at});
     const Span blamed = Span{nodes.first, nodes.last + 1}.within({ops.first, ops.last + 1});
     if (summary.block.level == 0 || blamed.size() < Block::size_at(0) / 4) {
       add({best, blamed.within(span_of(summary.block))});
@@ -178,27 +186,31 @@ class Search {
 
 std::optional<Generation> nearest_slow(const Source& source, Span span, int level,
                                        Direction direction) {
-  // A single generation, or a span with a slow one in it, whichever comes first that way.
-  std::optional<Lead> nearest;
-  const auto offer = [&](Span slow, int at_level) {
-    if (!nearest || direction == Direction::back) nearest = Lead{{}, slow, at_level};
+  // Cells do not count a step that jitter explains, which took over a tenth longer all the same.
+  const auto may_be_slow = [&](const Cell& cell) {
+    return cell.slow > 0 ||
+           (source.log.holds_steps() && cell.saved > 0 && cell.beyond_ns > cell.min_ns / 11);
   };
+  std::vector<Lead> leads;  // Single generations, and spans that may have one.
   const Sweep sweep{.level = level,
                     .part = SummaryPart::cells_and_ops,
                     .saved =
                         [&](const Record& record) {
-                          if (!is_slow(record)) return;
-                          offer({record.generation, record.generation + 1}, kEntriesOnly);
+                          if (is_over_a_tenth_longer(record))
+                            leads.push_back({{}, {record.generation, record.generation + 1}});
                         },
                     .summary =
                         [&](const Summary& summary) {
-                          if (std::ranges::none_of(summary.cells, &Cell::slow)) return;
-                          offer(span_of(summary.block), summary.block.level - 1);
+                          if (std::ranges::any_of(summary.cells, may_be_slow))
+                            leads.push_back({{}, span_of(summary.block), summary.block.level - 1});
                         }};
   sweep.run(source, span);
-  if (!nearest) return {};
-  if (nearest->span.size() == 1) return nearest->span.from;
-  return nearest_slow(source, nearest->span, nearest->level, direction);
+  if (direction == Direction::back) std::ranges::reverse(leads);
+  for (const Lead& lead : leads) {
+    if (lead.span.size() == 1) return lead.span.from;
+    if (const auto found = nearest_slow(source, lead.span, lead.level, direction)) return found;
+  }
+  return {};
 }
 
 }  // namespace

@@ -15,8 +15,12 @@ struct CauseFilter {
   NodeSet except;                 // If any, only causes that are charged to some other node fit.
   // The op need not be a cause: all its time on the critical path counts, as in compare().
   bool on_path = false;
+  // Only causes of kind `op` fit it. The worst causes of all that do count together.
+  std::function<bool(const Label&)> among_ops;
 
-  [[nodiscard]] bool any() const { return node || host || kind || op || !except.empty(); }
+  [[nodiscard]] bool any() const {
+    return node || host || kind || op || among_ops || !except.empty();
+  }
 };
 
 struct RankedStep {
@@ -29,7 +33,12 @@ struct RankedStep {
 std::vector<RankedStep> worst_steps(const Source& source, Span settled, const CauseFilter& filter,
                                     std::size_t limit);
 
-// The nearest generation on that side of `from` that took over a tenth longer than usual.
+// Than usual. Unlike is_slow(), this holds too if jitter explains it.
+inline bool is_over_a_tenth_longer(const Record& record) {
+  return record.usual_ns && record.duration_ns > add_times(*record.usual_ns, *record.usual_ns / 10);
+}
+
+// The nearest such generation on that side of `from`.
 std::optional<Generation> next_slow(const Source& source, Generation from, Direction direction);
 
 }  // namespace lastin::query

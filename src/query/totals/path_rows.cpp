@@ -28,6 +28,7 @@ PathShares excess_of_causes(const Tallies& tallies) {
   return caused;
 }
 
+// Calls keep their labels.
 PathShares rest_of(const CriticalPath& path) {
   PathShares rest;
   path.each_window([&](const TotalsWindow& one) {
@@ -35,10 +36,12 @@ PathShares rest_of(const CriticalPath& path) {
     for (const PathTotals& row : one.path->rows) {
       sums[row.op].runs += static_cast<double>(row.runs);
       sums[row.op].path_ns += static_cast<double>(row.path_ns);
+      sums[row.op].caused_ns += static_cast<double>(row.caused_ns);
     }
     for (std::size_t op = 0; op < sums.size(); ++op) {
-      PathShare& row = row_for(rest, one.path->kinds[op], one.ops[op]);
+      PathShare& row = rest.at(one.path->kinds[op], {}, one.ops[op]);
       row.runs += sums[op].runs;
+      row.caused_ns += sums[op].caused_ns;
       row.path_ns += sums[op].path_ns;
     }
   });
@@ -66,7 +69,14 @@ PathRows rows_of(const CriticalPath& path) {
   add_scaled(rows.caused, caused, caused_ns);
   rows.all = rows.caused;
   add_scaled(rows.all, rest, saved_ns - caused_ns);
-  for (const PathShare& one : rest.all()) row_for(rows.all, one.kind, one.op).runs *= share;
+  for (const PathShare& one : rows.all.all()) row_for(rows.all, one.kind, one.op).runs *= share;
+  const double scale = (saved_ns - caused_ns) / std::max(rest.path_ns(), 1.0);
+  for (const PathShare& one : rest.all()) {
+    if (one.op == Label()) continue;
+    if (one.kind != PathKind::op)
+      rows.in_calls.at(one.kind, {}, one.op).path_ns = scale * one.path_ns;
+    if (one.caused_ns > 0) rows.delayed.at(PathKind::op, {}, one.op).path_ns += one.caused_ns;
+  }
   return rows;
 }
 

@@ -11,6 +11,10 @@ struct PathRows {
   SpanSums sums;      // Of the path's generations.
   PathShares all;     // They add up to the time that the saved generations took.
   PathShares caused;  // The part of those that is the excess of causes.
+  // By label: the part of the other kinds in `all` that was time inside an MPI call.
+  PathShares in_calls;
+  // By label: the excess that causes had in its runs, of whatever kind, unless all nodes did alike.
+  PathShares delayed;
 };
 
 PathRows rows_of(const CriticalPath& path);

@@ -6,12 +6,17 @@
 #include <map>
 
 #include "query/commands/compare/counterpart.h"
+#include "query/commands/compare/differences.h"
 #include "query/commands/compare/paired_ops.h"
+#include "query/commands/compare/step_spread.h"
 #include "query/commands/profile/profile.h"
 #include "query/commands/top/top.h"
 #include "query/read/escape.h"
 #include "query/read/sweep.h"
 #include "query/read/words.h"
+#include "query/routines/routine_changes.h"
+#include "query/routines/routine_profile.h"
+#include "query/routines/routine_top.h"
 #include "query/steps/components.h"
 #include "query/totals/path_rows.h"
 #include "store/reader/run_pattern.h"
@@ -25,7 +30,8 @@ Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
 
 class Comparison {
  public:
-  explicit Comparison(bool across_builds) : across_builds_(across_builds) {}
+  Comparison(bool across_builds, const Windows& asked)
+      : across_builds_(across_builds), asked_(asked) {}
 
   Json add_run(const Source& source, Range range, std::size_t side) {
     const Window window = resolve(source, range);
@@ -39,14 +45,34 @@ class Comparison {
                                  source.run->name, source.barrier(),
                                  range.from || range.to ? " in that range" : ""));
     }
-    add_nodes(source, window.settled, side);
-    add_ops(source, window.settled, sum.steps.total_ns, side);
+    if (add_path(source, window.settled, sum.steps.total_ns, side))
+      add_nodes(source, window.settled, side);
+    const std::optional<Nanos> spread_ns = step_spread_ns(source, window.settled);
     return {{"run", source.run->name},
             {"from", window.settled.from},
             {"to", window.settled.last()},
             {"saved", sum.steps.saved},
             {"mean_step_ns", mean_ns(sum.steps.total_ns, sum.steps.saved)},
-            {"slow_steps", sum.steps.slow}};
+            {"slow_steps", sum.steps.slow},
+            {"pauses_ns", mean_ns(pauses_ns_.at(side), sum.steps.saved)},
+            {"spread_ns", spread_ns ? Json(*spread_ns) : Json()}};
+  }
+
+  // The fields that only some comparisons have.
+  [[nodiscard]] Json routines(std::uint64_t limit) const {
+    Json more = Json::object();
+    if (asked_.by_routine)
+      more = {{"routines", routines_.rows(limit)}, {"knows_callers", knows_callers_}};
+    if (!asked_.routine) return more;
+    if (!has_routine_ && doubt_.empty()) {
+      throw NotFound(fmt::format(
+          "neither side has a routine '{}'; see `lastin profile --by routine`", *asked_.routine));
+    }
+    more["routine"] = {{"name", *asked_.routine},
+                       {"before_ns", routines_.total_ns(0)},
+                       {"after_ns", routines_.total_ns(1)},
+                       {"change_ns", routines_.total_ns(1) - routines_.total_ns(0)}};
+    return more;
   }
 
   [[nodiscard]] const std::string& doubt() const { return doubt_; }
@@ -82,28 +108,51 @@ class Comparison {
 
  private:
   void add_nodes(const Source& source, Span settled, std::size_t side) {
-    const TopOptions all{
-        .by = By::node, .range = {settled.from, settled.last()}, .limit = kMaxNodes};
-    const Ranking ranking = top_costs({&source, 1}, all);
+    const TopOptions all{.by = By::node,
+                         .range = {settled.from, settled.last()},
+                         .limit = kMaxNodes,
+                         .routine = asked_.routine};
+    const Ranking ranking = (all.routine ? top_in_routine : top_costs)({&source, 1}, all);
     if (doubt_.empty()) doubt_ = ranking.doubt;
     for (const Json& row : ranking.items)
       nodes_[row["node"].get<NodeId>()].total_ns.at(side) = row["lost_ns"].get<Nanos>();
   }
 
   // A step can be dropped although some of its generations are saved, so those are scaled to it.
-  void add_ops(const Source& source, Span settled, Nanos saved_ns, std::size_t side) {
+  // False if it has no time in the routine that is asked for.
+  bool add_path(const Source& source, Span settled, Nanos saved_ns, std::size_t side) {
     const RunTotals totals(source);
-    const PathShares rows = rows_of(CriticalPath(source, totals, settled)).all;
+    const CriticalPath path(source, totals, settled);
+    PathShares rows = rows_of(path).all;
     const double scale = static_cast<double>(saved_ns) / std::max(rows.path_ns(), 1.0);
-    for (const PathShare& row : rows.all()) {
-      if (row.path_ns < 1) continue;
-      PairedTimes& times = ops_[{row.kind, std::string(row.op.name())}];
-      times.names.at(side) = row.op.name();
-      times.source = row.op.source();
-      times.total_ns.at(side) =
-          add_times(times.total_ns.at(side), std::llround(scale * row.path_ns));
-      if (row.kind == PathKind::op) times.runs.at(side) += scale * row.runs;
+    pauses_ns_.at(side) = std::llround(scale * rows.at(PathKind::relay).path_ns);
+    if (!asked_.by_routine && !asked_.routine) {
+      for (const PathShare& row : rows.all()) add_op(row, scale, side);
+      return true;
     }
+    Routines routines = read_routines(source, doubt_);
+    knows_callers_ = knows_callers_ && (routines.knows_callers() || !source.run->mpi);
+    const RoutineTimes times = routine_times(path, routines);
+    const ChosenRoutine chosen(routines, asked_.routine.value_or(""));
+    routines_.add(side, routines, times, scale / static_cast<double>(saved_.at(side)),
+                  asked_.routine ? &chosen : nullptr, node_word(*source.run));
+    for (const PathShare& row : rows.all()) {
+      const double share = !asked_.routine            ? 1
+                           : row.kind == PathKind::op ? chosen.share_of(row.op, path.period())
+                                                      : 0;
+      if (share > 0) add_op(row, share * scale, side);
+    }
+    has_routine_ = has_routine_ || chosen.is_known();
+    return !asked_.routine || (chosen.is_known() && routines_.total_ns(side) > 0);
+  }
+
+  void add_op(const PathShare& row, double scale, std::size_t side) {
+    if (row.path_ns < 1) return;
+    PairedTimes& times = ops_[{row.kind, std::string(row.op.name())}];
+    times.names.at(side) = row.op.name();
+    times.source = row.op.source();
+    times.total_ns.at(side) = add_times(times.total_ns.at(side), std::llround(scale * row.path_ns));
+    if (row.kind == PathKind::op) times.runs.at(side) += scale * row.runs;
   }
 
   [[nodiscard]] Nanos each_step_ns(const PairedTimes& times, std::size_t side) const {
@@ -138,7 +187,12 @@ class Comparison {
   }
 
   bool across_builds_;
+  const Windows& asked_;
   std::array<std::uint64_t, 2> saved_{};
+  std::array<Nanos, 2> pauses_ns_{};
+  RoutineChanges routines_;
+  bool has_routine_ = false;
+  bool knows_callers_ = true;
   PairedOps ops_;
   std::map<NodeId, PairedTimes> nodes_;
   std::string doubt_;
@@ -151,12 +205,45 @@ std::string hosts_cell(const Json& row) {
   return fmt::format("{}, then {}", text_of(row["before_host"]), text_of(row["host"]));
 }
 
+// How much of the change may be chance.
+std::string chance_text(const Json& comparison, std::string_view node_word) {
+  const Nanos change_ns = comparison["change_ns"];
+  const Nanos pauses_ns = comparison["pauses_change_ns"];
+  const bool has_pauses = 20 * std::abs(pauses_ns) > std::abs(change_ns);
+  std::string text = has_pauses ? fmt::format("\nPauses of {}s make {} of that.", node_word,
+                                              change_text(pauses_ns))
+                                : "";
+  if (comparison["beyond_spread"].is_null()) return text;
+  return text + fmt::format("{} {} the generations' own spread of {}.",
+                            has_pauses ? fmt::format(" The rest, {}, is",
+                                                     change_text(change_ns - pauses_ns))
+                                       : "\nThat is",
+                            comparison["beyond_spread"].get<bool>() ? "beyond" : "within",
+                            time_text(std::max(comparison["before"]["spread_ns"],
+                                               comparison["after"]["spread_ns"])));
+}
+
+std::string ops_change_text(const Json& comparison, std::string_view node_word) {
+  if (comparison.contains("routines")) {
+    return "Routines, by their time on the critical path in a mean generation:\n" +
+           routine_changes_text(comparison["routines"]) +
+           std::string(comparison["knows_callers"].get<bool>() ? "" : kNoCallers);
+  }
+  Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
+  for (const Json& row : comparison["ops"]) {
+    ops.row({profile_row_text(row, node_word), time_text(row["before_ns"]),
+             time_text(row["after_ns"]), change_text(row["change_ns"]),
+             run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
+  }
+  return "Ops, by their time on the critical path in a mean generation:\n" + ops.str("  ");
+}
+
 }  // namespace
 
 Json compare(const Source& before, const Source& after, std::uint64_t limit,
              const Windows& windows) {
   check_limit(limit, kMaxTopRows, "the limit");
-  Comparison comparison(after.run->mpi && before.run->id != after.run->id);
+  Comparison comparison(after.run->mpi && before.run->id != after.run->id, windows);
   Json earlier = comparison.add_run(before, windows.before, 0);
   Json later = comparison.add_run(after, windows.after, 1);
   if (before.run->name == after.run->name && before.run->id != after.run->id) {
@@ -164,14 +251,27 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
     later["selector"] = full_name(*after.run);
   }
   const std::vector<Component> components = components_of(*after.reader, *after.run);
-  return {{"barrier", after.barrier()},
-          {"component", text_or_null(owner_name(components, after))},
-          {"doubt", text_or_null(comparison.doubt())},
-          {"before", earlier},
-          {"after", later},
-          {"change_ns", later["mean_step_ns"].get<Nanos>() - earlier["mean_step_ns"].get<Nanos>()},
-          {"ops", comparison.ops(limit)},
-          {"nodes", comparison.nodes(before, after, limit)}};
+  const auto change_in = [&](const char* field) {
+    return later[field].get<Nanos>() - earlier[field].get<Nanos>();
+  };
+  const Json& spread_ns = std::max(earlier["spread_ns"], later["spread_ns"]);  // Null is the least.
+  const Nanos rest_ns = change_in("mean_step_ns") - change_in("pauses_ns");
+  std::string doubt = comparison.doubt();
+  const Json different = differences(before, after, doubt);
+  Json answer = {
+      {"barrier", after.barrier()},
+      {"component", text_or_null(owner_name(components, after))},
+      {"doubt", text_or_null(doubt)},
+      {"before", earlier},
+      {"after", later},
+      {"change_ns", change_in("mean_step_ns")},
+      {"pauses_change_ns", change_in("pauses_ns")},
+      {"beyond_spread", spread_ns.is_null() ? Json() : Json(std::abs(rest_ns) > spread_ns)},
+      {"ops", comparison.ops(limit)},
+      {"nodes", comparison.nodes(before, after, limit)}};
+  answer.update(different);
+  answer.update(comparison.routines(limit));
+  return answer;
 }
 
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
@@ -226,14 +326,18 @@ std::string compare_text(const Json& comparison, std::string_view node_word) {
                   time_text(before["mean_step_ns"]), side(before), time_text(after["mean_step_ns"]),
                   side(after), change_text(comparison["change_ns"]),
                   100 * comparison["change_ns"].get<double>() / before_ns));
-
-  Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
-  for (const Json& row : comparison["ops"]) {
-    ops.row({profile_row_text(row, node_word), time_text(row["before_ns"]),
-             time_text(row["after_ns"]), change_text(row["change_ns"]),
-             run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
+  text += chance_text(comparison, node_word);
+  if (comparison.contains("routine")) {
+    const Json& routine = comparison["routine"];
+    text += '\n' +
+            printable(fmt::format("In it, {} took {}, and then {}: {}.", text_of(routine["name"]),
+                                  time_text(routine["before_ns"]), time_text(routine["after_ns"]),
+                                  change_text(routine["change_ns"])));
   }
-  text += "\n\nOps, by their time on the critical path in a mean generation:\n" + ops.str("  ");
+  text += '\n';
+  if (before["run"] != after["run"] || before.contains("selector"))
+    text += differences_text(comparison, node_word);
+  text += '\n' + ops_change_text(comparison, node_word);
   if (comparison["nodes"].empty()) {
     return text + fmt::format("\nNo {} was a cause in either run.\n", node_word);
   }

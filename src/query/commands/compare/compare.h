@@ -12,6 +12,8 @@ namespace lastin::query {
 struct Windows {
   Range before;
   Range after;
+  std::optional<std::string> routine;  // Only its ops count, and those of what it calls.
+  bool by_routine = false;
 };
 
 // What changed from `before` to `after`. Times are for each saved step, so that runs of different
@@ -23,7 +25,14 @@ struct Windows {
 //  after_run_ns}],
 //  nodes: [{node, host, before_host, before_ns, after_ns, change_ns}]}
 //
-// Two runs of one name each have a `selector` too.
+// Each side also has pauses_ns and spread_ns (step_spread.h, or null). pauses_change_ns is the part
+// of `change_ns` that is pauses of nodes, and beyond_spread says whether the rest exceeds both
+// spreads, or is null.
+//
+// It has the fields of differences.h too.
+//
+// By routine there are `routines` too (routine_changes.h) and knows_callers, and for one routine
+// `routine`: {name, before_ns, after_ns, change_ns}. Two runs of one name each have a `selector`.
 //
 // The ops' rows are those of `profile`, so an op that became slower everywhere shows although it is
 // never unusual; *_run_ns is the mean of one run there, or null. A node's time is what `top`

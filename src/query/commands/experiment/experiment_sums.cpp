@@ -10,6 +10,7 @@
 #include "query/commands/experiment/moved_ops.h"
 #include "query/commands/why/generation.h"
 #include "query/read/sweep.h"
+#include "query/routines/routine_profile.h"
 
 namespace lastin::query {
 namespace {
@@ -48,8 +49,8 @@ struct Subject {
       sum["worst"] = row["worst"];
   }
 
-  static constexpr std::array<std::string_view, 5> kCounts{"steps", "generations", "led_jobs",
-                                                           "runs", "last"};
+  static constexpr std::array<std::string_view, 6> kCounts{"steps",    "named_steps", "generations",
+                                                           "led_jobs", "runs",        "last"};
 };
 
 Json who_of_row(const Json& row, const RunInfo& run) {
@@ -60,6 +61,7 @@ Json who_of_row(const Json& row, const RunInfo& run) {
     if (name.is_array()) std::sort(name.begin(), name.end());
     return Json::object({{field, std::move(name)}});
   }
+  if (row.contains("routine")) return {{"routine", row["routine"]}, {"callers", row["callers"]}};
   if (!row.contains("kind")) return Json::object();
   return {{"kind", row["kind"]}, {"op", row["op"]}, {"source", row["source"]}};
 }
@@ -269,6 +271,7 @@ Json summed_waits(const Subject& component) {
 Ranking experiment_top(const Experiment& experiment, const TopOptions& options) {
   check_limit(options.limit, kMaxTopRows, "the limit");
   const Reader::Question question(experiment.reader());
+  if (options.routine) throw BadInput("a routine is ranked in one run, and not in a chain");
   if (options.by == By::step) return slowest_of_jobs(experiment, options);
   Ranking result;
   Subjects subjects(experiment);
@@ -341,6 +344,7 @@ Listing<Json> experiment_profile(const Experiment& experiment, Range range,
     result.items.push_back(std::move(row));
   }
   put_largest_first(result.items, order);
+  if (!result.items.empty() && result.items[0].contains("routine")) sort_as_tree(result.items);
   return result;
 }
 

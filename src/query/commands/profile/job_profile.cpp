@@ -4,6 +4,7 @@
 
 #include "query/commands/profile/profile.h"
 #include "query/commands/why/generation.h"
+#include "query/read/fact_pieces.h"
 #include "query/read/words.h"
 #include "query/steps/derived_steps.h"
 #include "query/steps/step_source.h"
@@ -33,15 +34,10 @@ void merge_outline(JobOutline& all, const JobOutline& host) {
 // Of all hosts together.
 std::optional<JobOutline> read_outline(const Source& source, std::string& doubt) {
   std::optional<JobOutline> all;
-  for (const Progress& facts : source.reader->facts(source.run->id).at_least(doubt)) {
-    if (facts.log.info.name != kOutlineLog) continue;
-    source.reader->read(facts.log, Generation{}, facts.end, [&](const Entry& entry) {
-      if (entry.kind != EntryKind::totals) return true;
-      const JobOutline host = decode_job_outline(entry.bytes);
-      all ? merge_outline(*all, host) : void(all = host);
-      return true;
-    });
-  }
+  each_fact_piece(source, kOutlineLog, doubt, [&](std::string_view piece) {
+    const JobOutline host = decode_job_outline(piece);
+    all ? merge_outline(*all, host) : void(all = host);
+  });
   return all;
 }
 

@@ -103,7 +103,7 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
   const CriticalPath path(source, run_totals, settled);
   const auto elapsed_ns = static_cast<double>(path.period().length_ns());
 
-  auto [sum, rows, only_caused] = rows_of(path);
+  auto [sum, rows, only_caused, in_calls, delayed] = rows_of(path);
   rows.at(PathKind::folded).path_ns += elapsed_ns - rows.path_ns();
 
   std::optional<SpanSums> around;

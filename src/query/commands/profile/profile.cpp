@@ -30,10 +30,6 @@ struct NodeUse : NodeTimes {
   }
 };
 
-NodeSet default_nodes(const Source& source) {
-  return source.log.holds_steps() ? all_nodes(*source.run) : source.log.info.members;
-}
-
 // Indexed by node.
 std::vector<NodeUse> uses_in(const Source& source, const NodeSet& nodes, const RunTotals& totals,
                              Period period) {
@@ -114,6 +110,10 @@ Json use_json(Json row, const NodeUse& use, const RunInfo& run) {
 
 NodeSet all_nodes(const RunInfo& run) {
   return NodeSet::of_range({}, NodeId{std::clamp(run.nodes, 1U, kMaxNodes) - 1});
+}
+
+NodeSet default_nodes(const Source& source) {
+  return source.log.holds_steps() ? all_nodes(*source.run) : source.log.info.members;
 }
 
 Source open_main_barrier(Reader& reader, std::string_view run, std::string_view barrier) {

@@ -7,6 +7,8 @@
 namespace lastin::query {
 
 NodeSet all_nodes(const RunInfo& run);
+// The barrier's members, or for steps all ranks.
+NodeSet default_nodes(const Source& source);
 
 // The barrier that is named, or else the run's `step`, or else the one with most generations.
 Source open_main_barrier(Reader& reader, std::string_view run, std::string_view barrier);
@@ -23,8 +25,6 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& totals, Span se
 // most work first: {run, barrier, then node and host | host and nodes, then last (generations in
 // which it was ready last), path_ns (its ops' time on critical paths), work_ns, wait_ns,
 // off_cpu_ns, covered_ns}.
-//
-// By default the nodes are the barrier's members, or for steps all ranks.
 //
 // The last four come from the run's totals, for the time that the range's generations took. A
 // window that reaches outside that counts in proportion. `covered_ns` is how much of the time has

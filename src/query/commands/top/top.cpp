@@ -4,9 +4,12 @@
 
 #include <algorithm>
 
+#include "query/commands/top/op_steps.h"
 #include "query/commands/why/step_words.h"
 #include "query/read/sweep.h"
 #include "query/read/words.h"
+#include "query/routines/routine_top.h"
+#include "query/routines/step_routine.h"
 #include "query/steps/components.h"
 
 namespace lastin::query {
@@ -74,7 +77,9 @@ Listing<Json> top_steps(std::span<const Source> sources, const TopOptions& optio
     check_filter(*source.run, options.filter);
     const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
-    for (RankedStep& step : worst_steps(source, window.settled, options.filter, options.limit)) {
+    const auto search =
+        options.filter.on_path && source.log.holds_steps() ? steps_by_op_on_path : worst_steps;
+    for (RankedStep& step : search(source, window.settled, options.filter, options.limit)) {
       steps.emplace_back(&source, std::move(step));
     }
     std::ranges::stable_sort(steps, std::greater(),
@@ -83,7 +88,14 @@ Listing<Json> top_steps(std::span<const Source> sources, const TopOptions& optio
   }
   if (steps.empty() && options.filter.op && result.doubt.empty())
     check_op(sources, *options.filter.op);
-  for (const auto& [source, step] : steps) result.items.push_back(step_json(*source, step));
+  StepRoutines routines;
+  for (const auto& [source, step] : steps) {
+    result.items.push_back(step_json(*source, step));
+    if (Json leading = options.filter.any() ? Json() : routines.leading(*source, step.record);
+        !leading.is_null())
+      result.items.back()["leading_routine"] = std::move(leading);
+    if (options.filter.among_ops) result.items.back()["routine_excess_ns"] = step.score_ns;
+  }
   return result;
 }
 
@@ -127,6 +139,7 @@ Ranking top(std::span<const Source> sources, const TopOptions& options) {
   if (!by_step && options.filter.any()) {
     throw BadInput("a node, host, op or kind chooses among steps; rank by step, or leave it out");
   }
+  if (options.routine) return top_in_routine(sources, options);
   if (options.by == By::link) return top_links(sources, options);
   if (options.by == By::file) return top_files(sources, options);
   const bool has_links = options.by != By::op && !sources.empty() && sources[0].run->mpi;

@@ -23,6 +23,7 @@ struct TopOptions {
   Range range;
   CauseFilter filter;  // By step only.
   std::uint64_t limit = 10;
+  std::optional<std::string> routine;  // See routine_top.h.
 };
 
 struct Ranking : Listing<Json> {
@@ -37,6 +38,7 @@ struct Ranking : Listing<Json> {
   Unexamined unexamined;         // Of the barrier on which they lost most. Not by step.
   std::string pace;              // Of a coupled job, and not by step: see coupling.h.
   std::string shared_host;       // By link: the one that is at fault in nearly all, if any.
+  bool in_routine = false;       // Its nodes or hosts have the rows of routine_top.h.
 };
 
 // {rows, doubt, uncharged_ns}, and where they apply pace, shared_host, unjudged_ops and

@@ -35,6 +35,7 @@ struct Who {
 struct Cost {
   Nanos lost_ns = 0;
   std::uint64_t steps = 0;
+  std::uint64_t named_steps = 0;  // Those of them whose own records have it as a cause.
   // The barrier that it cost most: generations of different barriers do not compare.
   const Source* source = nullptr;
   Blame blame;
@@ -153,6 +154,7 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
                        static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
   row.update({{"lost_ns", cost.lost_ns},
               {"steps", cost.steps},
+              {"named_steps", std::min(cost.named_steps, cost.steps)},
               {"barrier", source.barrier()},
               {"of_steps", cost.saved},
               {"share", std::min(share, 1.0)},
@@ -553,6 +555,7 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
         const Cell& steps = barriers[i].steps;
         cost = {cost.lost_ns,
                 cost.steps,
+                0,
                 &sources[i],
                 blame,
                 std::max(steps.saved, blame.steps),
@@ -562,7 +565,7 @@ std::map<Who, Cost> costs_of_causes(std::span<const Source> sources, const TopOp
       cost.steps += blame.steps;
     }
   }
-  for (auto& [who, cost] : costs) cost.steps = std::min(cost.steps, cost.saved);
+  for (auto& [who, cost] : costs) cost.named_steps = cost.steps = std::min(cost.steps, cost.saved);
   return costs;
 }
 

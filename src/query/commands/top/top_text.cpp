@@ -7,6 +7,8 @@
 #include "query/commands/why/step_words.h"
 #include "query/read/escape.h"
 #include "query/read/words.h"
+#include "query/routines/routine_top.h"
+#include "query/routines/step_routine.h"
 
 namespace lastin::query {
 namespace {
@@ -28,7 +30,14 @@ std::string steps_text(const std::vector<Json>& rows, std::string_view noun) {
   for (const Json& row : rows) {
     table.row({row["barrier"], text_of(row["generation"]), time_text(row["duration_ns"]),
                row["usual_ns"].is_null() ? "?" : time_text(row["usual_ns"]),
-               cause_cell(row["cause"], noun)});
+               row.contains("leading_routine") ? leading_routine_text(row["leading_routine"])
+                                               : cause_cell(row["cause"], noun)});
+  }
+  if (rows[0].contains("routine_excess_ns")) {
+    std::vector<std::string> cells;
+    cells.reserve(rows.size());
+    for (const Json& row : rows) cells.push_back(change_text(row["routine_excess_ns"]));
+    table.insert_column(4, ">the routine", cells);
   }
   add_job_columns(table, rows);
   const auto doubted =
@@ -101,6 +110,7 @@ std::string top_text(const Ranking& ranking, By by, std::string_view node_word) 
   const std::vector<Json>& rows = ranking.items;
   if (by == By::link) return top_links_text(ranking);
   if (by == By::file) return top_files_text(ranking, node_word);
+  if (ranking.in_routine) return top_nodes_in_routine_text(ranking, by, node_word);
   if (by == By::step) return rows.empty() ? "No saved step fits.\n" : steps_text(rows, node_word);
   const std::string uncharged =
       by == By::op || ranking.uncharged_ns == 0

@@ -10,6 +10,7 @@
 #include "query/read/escape.h"
 #include "query/read/sweep.h"
 #include "query/read/words.h"
+#include "query/routines/step_routine.h"
 #include "query/steps/components.h"
 #include "query/steps/message_loop.h"
 #include "query/steps/recorded_steps.h"
@@ -387,6 +388,11 @@ std::string cause_of_step(const Source& source, const Record& record) {
                        cause_text(Culprit::of(*record.cause), kRank));
   }
   std::string text = the_cause(source, record);
+  if (const Json leading = StepRoutines().leading(source, record); !leading.is_null()) {
+    constexpr std::string_view kOpening = "The cause";
+    text = fmt::format("The routine that took longer is {}. The largest single cause{}",
+                       leading_routine_text(leading), text.substr(kOpening.size()));
+  }
   if (record.cause->charged_to_node() && !step.waited_in.name().empty()) {
     text += fmt::format(" The others waited for it in {}.", call_text(step.waited_in));
   }
