@@ -8,7 +8,6 @@
 #include "query/commands/profile/profile.h"
 #include "query/read/fact_pieces.h"
 #include "query/read/words.h"
-#include "query/totals/path_rows.h"
 
 namespace lastin::query {
 namespace {
@@ -71,8 +70,7 @@ std::string rest_name(PathKind kind, std::string_view node_word) {
   return profile_row_text({{"kind", word(kind)}, {"op", nullptr}}, node_word);
 }
 
-RoutineTimes routine_times(const CriticalPath& path, Routines& routines) {
-  PathRows rows = rows_of(path);
+RoutineTimes routine_times(const CriticalPath& path, PathRows rows, Routines& routines) {
   RoutineTimes result{.period = path.period(), .saved_ns = std::llround(rows.all.path_ns())};
   routines.note_runs(rows.all, result.period.length_ns());
   std::vector<RoutineTime>& times = result.of_routines;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "query/read/json.h"
-#include "query/totals/windows.h"
+#include "query/totals/path_rows.h"
 #include "record/routines.h"
 
 namespace lastin::query {
@@ -57,6 +57,9 @@ struct RoutineTimes {
   Nanos saved_ns = 0;  // What all of them add up to.
 };
 
-RoutineTimes routine_times(const CriticalPath& path, Routines& routines);
+RoutineTimes routine_times(const CriticalPath& path, PathRows rows, Routines& routines);
+inline RoutineTimes routine_times(const CriticalPath& path, Routines& routines) {
+  return routine_times(path, rows_of(path), routines);
+}
 
 }  // namespace lastin::query

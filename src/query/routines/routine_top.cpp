@@ -91,10 +91,6 @@ Ranking top_in_routine(std::span<const Source> sources, const TopOptions& option
   const ChosenRoutine chosen(routines, options.routine.value());
   const Period period = period_of(main, windows[main_barrier(windows)].settled);
   const auto is_its_own = [&](const Label& op) { return chosen.share_of(op, period) >= 0.5; };
-  // Without callers, a routine is known only by the names of its ops.
-  if (!routines.knows_callers())
-    routine_times(CriticalPath(main, RunTotals(main), resolve(main, {}).settled), routines);
-  chosen.check(main, doubt);
   TopOptions plain = options;
   plain.routine.reset();
   std::unordered_map<std::uint64_t, bool> known;
@@ -109,12 +105,16 @@ Ranking top_in_routine(std::span<const Source> sources, const TopOptions& option
   }
   Ranking ranking = top(sources, plain);
   if (ranking.doubt.empty()) ranking.doubt = doubt;
-  if (options.by == By::step) return ranking;
   std::erase_if(ranking.items, [&](const Json& row) {
+    if (options.by == By::step) return false;
     return row["op"].is_null() || !is_its_own(op_of_row(row));
   });
   ranking.items.resize(std::min(ranking.items.size(), options.limit));
   ranking.uncharged_ns = 0;
+  // Without callers, a routine is known only by the names of its ops.
+  if (!chosen.is_known() && !routines.knows_callers())
+    routine_times(CriticalPath(main, RunTotals(main), resolve(main, {}).settled), routines);
+  chosen.check(main, ranking.doubt);
   return ranking;
 }
 

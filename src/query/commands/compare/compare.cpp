@@ -45,8 +45,7 @@ class Comparison {
                                  source.run->name, source.barrier(),
                                  range.from || range.to ? " in that range" : ""));
     }
-    if (add_path(source, window.settled, sum.steps.total_ns, side))
-      add_nodes(source, window.settled, side);
+    sides_.at(side) = {&source, window.settled, sum.steps.total_ns};
     const std::optional<Nanos> spread_ns = step_spread_ns(source, window.settled);
     return {{"run", source.run->name},
             {"from", window.settled.from},
@@ -54,8 +53,24 @@ class Comparison {
             {"saved", sum.steps.saved},
             {"mean_step_ns", mean_ns(sum.steps.total_ns, sum.steps.saved)},
             {"slow_steps", sum.steps.slow},
-            {"pauses_ns", mean_ns(pauses_ns_.at(side), sum.steps.saved)},
             {"spread_ns", spread_ns ? Json(*spread_ns) : Json()}};
+  }
+
+  // After both runs have been added. A ranking takes about as long as both paths.
+  void read_times() {
+    std::array<Ranking, 2> rankings;
+    read_together(sides_[1].settled,
+                  {[&] { add_path(0), add_path(1); }, [&] { rankings[0] = costs_of_nodes(0); },
+                   [&] { rankings[1] = costs_of_nodes(1); }});
+    for (const std::size_t side : {0, 1}) {
+      if (doubt_.empty()) doubt_ = rankings.at(side).doubt;
+      for (const Json& row : rankings.at(side).items)
+        nodes_[row["node"].get<NodeId>()].total_ns.at(side) = row["lost_ns"].get<Nanos>();
+    }
+  }
+
+  [[nodiscard]] Nanos pauses_ns(std::size_t side) const {
+    return mean_ns(pauses_ns_.at(side), saved_.at(side));
   }
 
   // The fields that only some comparisons have.
@@ -107,32 +122,44 @@ class Comparison {
   }
 
  private:
-  void add_nodes(const Source& source, Span settled, std::size_t side) {
+  struct Side {
+    const Source* source = nullptr;
+    Span settled;
+    Nanos saved_ns = 0;
+  };
+
+  [[nodiscard]] Ranking costs_of_nodes(std::size_t side) const {
+    const Span settled = sides_.at(side).settled;
     const TopOptions all{.by = By::node,
                          .range = {settled.from, settled.last()},
                          .limit = kMaxNodes,
                          .routine = asked_.routine};
-    const Ranking ranking = (all.routine ? top_in_routine : top_costs)({&source, 1}, all);
-    if (doubt_.empty()) doubt_ = ranking.doubt;
-    for (const Json& row : ranking.items)
-      nodes_[row["node"].get<NodeId>()].total_ns.at(side) = row["lost_ns"].get<Nanos>();
+    if (!all.routine) return top_costs({sides_.at(side).source, 1}, all);
+    try {
+      return top_in_routine({sides_.at(side).source, 1}, all);
+    } catch (const NotFound&) {
+      return {};  // The other side may have the routine.
+    }
   }
 
   // A step can be dropped although some of its generations are saved, so those are scaled to it.
-  // False if it has no time in the routine that is asked for.
-  bool add_path(const Source& source, Span settled, Nanos saved_ns, std::size_t side) {
+  void add_path(std::size_t side) {
+    const Source& source = *sides_.at(side).source;
+    const Span settled = sides_.at(side).settled;
+    const Nanos saved_ns = sides_.at(side).saved_ns;
     const RunTotals totals(source);
     const CriticalPath path(source, totals, settled);
-    PathShares rows = rows_of(path).all;
+    PathRows all_rows = rows_of(path);
+    PathShares& rows = all_rows.all;
     const double scale = static_cast<double>(saved_ns) / std::max(rows.path_ns(), 1.0);
     pauses_ns_.at(side) = std::llround(scale * rows.at(PathKind::relay).path_ns);
     if (!asked_.by_routine && !asked_.routine) {
       for (const PathShare& row : rows.all()) add_op(row, scale, side);
-      return true;
+      return;
     }
     Routines routines = read_routines(source, doubt_);
     knows_callers_ = knows_callers_ && (routines.knows_callers() || !source.run->mpi);
-    const RoutineTimes times = routine_times(path, routines);
+    const RoutineTimes times = routine_times(path, all_rows, routines);
     const ChosenRoutine chosen(routines, asked_.routine.value_or(""));
     routines_.add(side, routines, times, scale / static_cast<double>(saved_.at(side)),
                   asked_.routine ? &chosen : nullptr, node_word(*source.run));
@@ -143,7 +170,6 @@ class Comparison {
       if (share > 0) add_op(row, share * scale, side);
     }
     has_routine_ = has_routine_ || chosen.is_known();
-    return !asked_.routine || (chosen.is_known() && routines_.total_ns(side) > 0);
   }
 
   void add_op(const PathShare& row, double scale, std::size_t side) {
@@ -188,6 +214,7 @@ class Comparison {
 
   bool across_builds_;
   const Windows& asked_;
+  std::array<Side, 2> sides_;
   std::array<std::uint64_t, 2> saved_{};
   std::array<Nanos, 2> pauses_ns_{};
   RoutineChanges routines_;
@@ -246,6 +273,9 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
   Comparison comparison(after.run->mpi && before.run->id != after.run->id, windows);
   Json earlier = comparison.add_run(before, windows.before, 0);
   Json later = comparison.add_run(after, windows.after, 1);
+  comparison.read_times();
+  earlier["pauses_ns"] = comparison.pauses_ns(0);
+  later["pauses_ns"] = comparison.pauses_ns(1);
   if (before.run->name == after.run->name && before.run->id != after.run->id) {
     earlier["selector"] = full_name(*before.run);
     later["selector"] = full_name(*after.run);
