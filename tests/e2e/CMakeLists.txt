@@ -29,7 +29,7 @@ set(without_witness examples mpi_own_code mpi_steps uneven_work)
 # viewer, readers or the tests' own Python,
 set(second_if_sanitized
     accounts bench_checkers cause_checks cli_reference components experiments mpi_components
-    mpi_one_account mpi_step_at mpi_steps no_skips one_account python_frames rates
+    mpi_one_account mpi_step_at mpi_steps no_skips one_account python_frames rates routines
     spells_and_ranges time_of_day viewer viewer_experiments viewer_figures viewer_loops viewer_model
     viewer_time viewer_use
     # or judge rates, and other timed files take the agent through the same code.

@@ -80,6 +80,10 @@ def test_every_view_fits_and_tells_names_apart(page, model):
         for width in 1280, 1920:
             page.driver.set_window_size(width, 900)
             wait_until(lambda: page.script(OUT_OF_VIEW) == [], what=f"{view} in {width} px")
+        page.driver.set_window_size(768, 900)
+        wait_until(lambda: page.script(
+            "return innerWidth <= 768 && document.documentElement.scrollWidth <= innerWidth"),
+            what=f"{view} in 768 px")
     assert len(ops) > 3 and set(ops) <= set(page.texts(".ops .name"))
 
 
@@ -94,6 +98,55 @@ def test_each_op_of_a_comparison_leads_to_where_it_ran(model):
            if row["op"] and row["after_ns"] > 0]
     assert len(ops) > 3
     assert [op for op in ops if not get("top", op=op, on_path=1)["rows"]] == []
+
+
+def test_the_first_step_has_none_before_it(page, model):
+    page.open(model.url, "step", generation=2)
+    page.click("a[href]", "Step before")
+    page.shows("h1", "Step 1 took")
+    page.shows("a.button:not([href])", "Step before")
+    page.press(Keys.LEFT + Keys.RIGHT)
+    page.shows("h1", "Step 2 took")
+
+
+def open_with_changed_answers(page, url, route, change, address):
+    """`change` is a script that edits `answer`, for a shape that no run is sure to have."""
+    page.open(url, "compare")
+    page.script(f"""
+        const ask = window.fetch;
+        window.fetch = async (url, options) => {{
+          const answer = await (await ask(url, options)).json();
+          if (url.includes("{route}")) {{ {change} }}
+          return new Response(JSON.stringify(answer));
+        }};
+        location.hash = "{address}";""")
+
+
+def test_a_link_shows_only_its_own_part_of_a_steps_pauses(page, model):
+    open_with_changed_answers(page, model.url, "explanation", """
+        const stall = {kind: "relay", node: 1, duration_ns: 30e6};
+        Object.assign(answer.record.chain[0], {duration_ns: 31e6, stalls: [stall]});
+        Object.assign(answer.record.cause, stall, {link: 0, duration_ns: 2.8e9, scope: "node"});""",
+                              f"#/step?generation={BLOCKED}")
+    page.shows(".is-cause .tag.strong", "30.0 ms of 2.8 s in all")
+
+
+def test_a_ranking_says_how_long_a_ranks_list_of_steps_is(page, model):
+    open_with_changed_answers(page, model.url, "by=node", """
+        Object.assign(answer.rows[0], {steps: 100, named_steps: 76, usual: false});""",
+                              "#/culprits?by=node")
+    page.shows("table.blame td", "100", "stands out in 76")
+
+
+def test_each_delay_in_a_reports_table_of_ops_leads_somewhere(page, model):
+    model.run("report", "--output", "delays.html")
+    page.open((model.folder / "delays.html").as_uri(), "time", limit=100)
+    page.find(".ops td.figure a")
+    for link in page.script(
+            "return [...document.querySelectorAll('.ops td.figure a')].map(a => a.href)"):
+        page.open(link)
+        page.find("table.steps, [role=alert]")
+        assert page.texts("[role=alert]") == [], link
 
 
 def test_a_report_has_the_step_and_its_phases(page, model):

@@ -142,11 +142,14 @@ export interface Overview {
 }
 
 export interface SlowStep {
-  barrier?: string;
   generation: number;
   duration_ns: number;
   usual_ns: number | null;
   cause: Culprit | null;
+  /** If several ops of one routine together had more than `cause`. */
+  leading_routine?: { routine: string; excess_ns: number; ops: number };
+  /** Of all the ops of the routine that was asked about. */
+  routine_excess_ns?: number;
 }
 
 export interface Phase {
@@ -188,6 +191,21 @@ export interface OpTime {
   share: number;
   imbalance_ns: number | null;
   noise_ns: number;
+}
+
+export interface RoutineTime {
+  kind: OpTime["kind"] | "routine" | "region";
+  routine: string;
+  callers: string[];
+  path_ns: number;
+  own_ns: number;
+  paused_ns: number;
+  estimated_ns: number;
+  share: number;
+  elapsed_ns: number;
+  knows_callers: boolean;
+  /** Of one step. */
+  usual_ns?: number | null;
 }
 
 export interface NodeTime {
@@ -235,6 +253,8 @@ export interface Blamed {
   source?: string | null;
   lost_ns: number;
   steps: number;
+  /** Those of them whose own records name it. */
+  named_steps?: number;
   of_steps: number;
   share: number;
   pattern: "always" | "recurring" | "one-off" | "drift";
@@ -343,6 +363,7 @@ export interface Side {
   saved: number;
   mean_step_ns: number | null;
   slow_steps: number;
+  spread_ns: number | null;
 }
 
 export interface Comparison {
@@ -350,6 +371,11 @@ export interface Comparison {
   before: Side;
   after: Side;
   change_ns: number | null;
+  pauses_change_ns: number;
+  beyond_spread: boolean | null;
+  differences: { kind: string; name: string | null; before: string | null; after: string | null }[];
+  knows_settings: boolean;
+  routines: (Change & Pick<RoutineTime, "routine" | "callers">)[];
   ops: (Change & Pick<OpTime, "kind" | "op" | "source"> & { before_op: string | null })[];
   nodes: (Change & { node: number; host: string | null })[];
 }
@@ -368,7 +394,8 @@ export const api = {
   status: (place: Place): Url<Rows<BarrierStatus>> => apiUrl(["runs", place.run, "status"]),
   overview: (place: Place, fields: Fields): Url<Overview> => ofBarrier(place, ["overview"], fields),
   heatmap: (place: Place, fields: Fields): Url<Heatmap> => ofBarrier(place, ["heatmap"], fields),
-  compare: (place: Place, fields: Fields): Url<Comparison> => ofBarrier(place, ["compare"], fields),
+  compare: (place: Place, fields: Fields): Url<Comparison> =>
+    ofBarrier(place, ["compare"], { ...fields, by: "routine" }),
   download: (place: Place, fields: Fields): string => ofBarrier(place, ["export"], fields),
   slowSteps: (place: Place, fields: Fields): Url<Rows<SlowStep>> =>
     ofBarrier(place, ["top"], { ...fields, by: "step" }),
@@ -382,6 +409,10 @@ export const api = {
     ofBarrier(place, ["breakdown"], fields),
   opTimes: (place: Place, fields: Fields): Url<Rows<OpTime>> =>
     ofBarrier(place, ["profile"], { ...fields, by: "op" }),
+  routineTimes: (place: Place, fields: Fields): Url<Rows<RoutineTime>> =>
+    ofBarrier(place, ["profile"], { ...fields, by: "routine" }),
+  stepRoutines: (place: Place, step: number): Url<Rows<RoutineTime>> =>
+    ofBarrier(place, ["generations", step, "routines"]),
   nodeTimes: (place: Place, fields: Fields): Url<Rows<NodeTime>> =>
     ofBarrier(place, ["profile"], { ...fields, by: "node" }),
   components: (place: Place): Url<Rows<Component>> => ofBarrier(place, ["components"]),

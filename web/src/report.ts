@@ -27,6 +27,9 @@ const packed = new Map(
 // This TypeScript's library does not have it yet.
 declare const DecompressionStream: new (format: string) => TransformStream;
 
+/** There is a server, or the report holds the answer. */
+export const canAsk = (url: string): boolean => !IS_REPORT || packed.has(keyOf(url));
+
 export async function answerInReport<Answer>(url: string): Promise<Answer> {
   const digits = packed.get(keyOf(url));
   if (digits === undefined) throw new Error(NOT_IN_REPORT);

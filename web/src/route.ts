@@ -53,6 +53,8 @@ const FIELDS = new Map(
     time: TEXT,
     host: TEXT,
     op: TEXT,
+    routine: TEXT,
+    zoom: TEXT,
     from: WHOLE_NUMBER,
     to: WHOLE_NUMBER,
     generation: WHOLE_NUMBER,

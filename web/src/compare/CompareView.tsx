@@ -19,6 +19,7 @@ import {
 import { findRun, fullName, Place, rangeOf, viewLink, ViewProps } from "../place";
 import { DeadEnd } from "../refusals";
 import { changed, redirect, Route } from "../route";
+import { Chance, Differences, RoutineChanges } from "./Differences";
 
 // A change of less than this share of a step is not coloured, or noise would look like news.
 const NEGLIGIBLE = 0.001;
@@ -185,11 +186,18 @@ export function CompareView({ place, route, live, run, runs }: ViewProps): JSX.E
           <>
             <section className="card">
               <h1>{headline(comparison, word)}</h1>
+              <Chance comparison={comparison} />
               <div className="figures">
                 <SideFigures side={comparison.before} place={sides.before} route={route} />
                 <SideFigures side={comparison.after} place={place} route={route} />
               </div>
             </section>
+            {run?.mpi && (
+              <div className="pair">
+                <RoutineChanges comparison={comparison} {...sides} range={rangeOf(route)} />
+                <Differences comparison={comparison} />
+              </div>
+            )}
             <div className="pair">
               <section className="card">
                 <h2>Ops</h2>

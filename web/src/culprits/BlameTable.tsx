@@ -34,6 +34,22 @@ function stepsFilter(row: Blamed): Fields {
   return { ...filterOf(row), ...(usualOp && { op, on_path: 1 }) };
 }
 
+/** What it loses in every step alike sets no step apart, so the list of its steps can be shorter. */
+function StepCount({ row }: { row: Blamed }): JSX.Element {
+  const { steps, of_steps, named_steps = steps } = row;
+  const of = `${count(steps)} of ${count(of_steps, useContext(StepWord))}`;
+  const fewer = named_steps < steps && !stepsFilter(row).on_path;
+  return (
+    <td
+      className="figure"
+      title={fewer ? `It cost time in ${of}, and stands out in ${count(named_steps)}` : `The cause of ${of}`}
+    >
+      {count(steps)}
+      {fewer && <div className="soft small">stands out in {count(named_steps)}</div>}
+    </td>
+  );
+}
+
 export function BlameTable(props: {
   rows: readonly Blamed[];
   place: Place;
@@ -73,12 +89,7 @@ export function BlameTable(props: {
                 <ShareBar share={row.lost_ns / most} />
               </td>
               {!brief && <td className="figure">{percent(row.share)}</td>}
-              <td
-                className="figure"
-                title={`The cause of ${count(row.steps)} of ${count(row.of_steps, word)}`}
-              >
-                {count(row.steps)}
-              </td>
+              <StepCount row={row} />
               <td>
                 <span className={`tag ${row.pattern}`}>{PATTERNS[row.pattern]}</span>
               </td>

@@ -3,7 +3,7 @@ import { useContext } from "react";
 import { SlowStep } from "../api";
 import { capital, count, duration, signed } from "../format";
 import { Palette } from "../overview/palette";
-import { CauseWords, LeadingRow, StepWord } from "../parts";
+import { CauseWords, LeadingRow, Name, StepWord } from "../parts";
 import { Place, Range, stepLink } from "../place";
 
 export function StepTable(props: {
@@ -29,7 +29,7 @@ export function StepTable(props: {
         </tr>
       </thead>
       <tbody>
-        {rows.map(({ generation, duration_ns, usual_ns, cause }) => (
+        {rows.map(({ generation, duration_ns, usual_ns, cause, routine_excess_ns, leading_routine }) => (
           <LeadingRow key={generation} to={stepLink(place, generation, range)}>
             <td>
               <a href={stepLink(place, generation, range)}>{count(generation)}</a>
@@ -38,9 +38,17 @@ export function StepTable(props: {
             <td className="figure soft">{usual_ns !== null && duration(usual_ns)}</td>
             <td className="words">
               {palette && <i className="dot" style={{ background: palette.colourOf(cause) }} />}
-              <CauseWords cause={cause} unjudged={usual_ns === null} />
+              {leading_routine ? (
+                <>
+                  <Name text={leading_routine.routine} />, in {count(leading_routine.ops, "op")}
+                </>
+              ) : (
+                <CauseWords cause={cause} unjudged={usual_ns === null} />
+              )}
             </td>
-            <td className="figure">{cause && (onPath ? duration : signed)(cause.excess_ns)}</td>
+            <td className="figure">
+              {cause && (onPath ? duration : signed)(routine_excess_ns ?? leading_routine?.excess_ns ?? cause.excess_ns)}
+            </td>
           </LeadingRow>
         ))}
       </tbody>

@@ -3,7 +3,7 @@ import { useContext } from "react";
 import { api, CauseKind } from "../api";
 import { useAnswer } from "../fetching";
 import { capital } from "../format";
-import { Await, limitOf, More, Noun, RangeNote, StepWord } from "../parts";
+import { Await, limitOf, More, Name, Noun, RangeNote, StepWord } from "../parts";
 import { rangeOf, viewLink, ViewProps } from "../place";
 import { numberField } from "../route";
 import { StepTable } from "./StepTable";
@@ -18,11 +18,15 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
   };
   const except = route.fields.get("except");
   const on_path = route.fields.get("on_path");
-  const filtered = Object.values(who).some((value) => value !== undefined);
+  const routine = route.fields.get("routine");
+  const filtered = routine !== null || Object.values(who).some((value) => value !== undefined);
   const word = useContext(StepWord);
   const limit = limitOf(route, 50);
   const range = rangeOf(route);
-  const asked = useAnswer(api.slowSteps(place, { ...who, except, on_path, ...range, limit }), live);
+  const asked = useAnswer(
+    api.slowSteps(place, { ...who, routine, except, on_path, ...range, limit }),
+    live,
+  );
   const noneOwn = filtered && !asked.stale && asked.answer?.rows.length === 0;
   const slowest = useAnswer(noneOwn ? api.slowSteps(place, { ...range, limit }) : undefined, live);
   return (
@@ -35,7 +39,8 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
             </>
           ) : filtered ? (
             <>
-              {capital(word)}s {on_path ? "that waited for" : "delayed by"} <Who who={who} />
+              {capital(word)}s {on_path ? "that waited for" : "delayed by"}{" "}
+              {routine === null ? <Who who={who} /> : <Name text={routine} />}
             </>
           ) : (
             `Slowest ${word}s`
@@ -59,18 +64,11 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
                 </Await>
               </>
             );
-          const barrier = rows[0]?.barrier ?? place.barrier;
-          const own = barrier === place.barrier;
           return (
-            <StepWord.Provider value={own ? word : "generation"}>
-              <StepTable
-                rows={rows}
-                place={{ ...place, barrier }}
-                range={own ? range : {}}
-                onPath={on_path !== null}
-              />
+            <>
+              <StepTable rows={rows} place={place} range={range} onPath={on_path !== null} />
               <More route={route} limit={limit} shown={rows.length} most={most_rows} />
-            </StepWord.Provider>
+            </>
           );
         }}
       </Await>

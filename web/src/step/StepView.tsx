@@ -10,6 +10,7 @@ import { Await, Noun, Problem, StepWord } from "../parts";
 import { Place, rangeOf, stepLink, viewLink, ViewProps } from "../place";
 import { IS_REPORT, slowNeighbourInReport } from "../report";
 import { changed, currentRoute, go, numberField, Route } from "../route";
+import { StepRoutines } from "../routines/StepRoutines";
 import { Causes } from "./Causes";
 import { Phases } from "./Phases";
 import { Waterfall } from "./Waterfall";
@@ -18,13 +19,13 @@ const NEIGHBOURS = 100;
 
 const isFinal = (words: Explanation): boolean => words.record.state !== "pending";
 
-function Moves(props: { place: Place; route: Route; generation: number }): JSX.Element {
-  const { place, route, generation } = props;
+function Moves(props: { place: Place; route: Route; generation: number; first: number }): JSX.Element {
+  const { place, route, generation, first } = props;
   const word = useContext(StepWord);
   const [notice, setNotice] = useState<{ at: number; text: string }>();
   // Each move starts from the address, which an earlier one may have changed since this was drawn.
   const now = (): number => numberField(currentRoute(), "generation") ?? 0;
-  const linkTo = (target: number): string => stepLink(place, Math.max(target, 0), rangeOf(route));
+  const linkTo = (target: number): string => stepLink(place, Math.max(target, first), rangeOf(route));
   const toSlow = (side: "next" | "previous") => async (): Promise<void> => {
     const [at, address] = [now(), location.hash];
     const say = (text: string): void => setNotice({ at, text });
@@ -61,7 +62,7 @@ function Moves(props: { place: Place; route: Route; generation: number }): JSX.E
       </button>
       {!IS_REPORT && (
         <>
-          <a className="button" href={generation > 0 ? before : undefined}>
+          <a className="button" href={generation > first ? before : undefined}>
             {capital(word)} before <kbd>←</kbd>
           </a>
           <a className="button" href={after}>
@@ -229,11 +230,13 @@ export function StepView(props: ViewProps): JSX.Element {
   const unsaved = props.ended && !asked.stale && asked.answer?.record.state === "pending";
   const whole = useAnswer(unsaved ? api.overview(place, { buckets: 2 }) : undefined, false).answer;
   const last = unsaved && whole && !whole.doubt ? whole.last : null;
+  // An MPI program's steps begin at 1, or where it says.
+  const first = useAnswer(IS_REPORT ? undefined : api.overview(place, { buckets: 2 }), false).answer?.first;
   if (generation === undefined)
     return <Problem text="This link names no step. Type a step's number at the top right." />;
   return (
     <>
-      <Moves place={place} route={route} generation={generation} />
+      <Moves place={place} route={route} generation={generation} first={first ?? 0} />
       <Await asked={asked}>
         {(words) => (
           <>
@@ -264,7 +267,10 @@ export function StepView(props: ViewProps): JSX.Element {
               <>
                 <Causes place={place} record={words.record} />
                 {words.record.generations && (
-                  <Phases place={place} route={route} step={words.record.generation} />
+                  <>
+                    <StepRoutines {...props} step={words.record.generation} />
+                    <Phases place={place} route={route} step={words.record.generation} />
+                  </>
                 )}
                 <Chains {...props} words={words} record={words.record} />
               </>

@@ -1,5 +1,5 @@
 // A chain as a picture: a lane for each node, a row for each op, and time from left to right.
-import { greatest, ticks } from "d3-array";
+import { greatest, sum, ticks } from "d3-array";
 import { useContext, useLayoutEffect, useMemo, useState } from "react";
 import { Cause, Link, Stall } from "../api";
 import { count, duration, roundDuration, signed, visible } from "../format";
@@ -18,11 +18,17 @@ interface Scales {
   middle(bar: Bar): number;
 }
 
-/** The unusual part of a link's wait that is shown: the cause, or else the longest. */
-function stallOf(link: Link, cause: Cause | null): Stall | undefined {
-  return cause && cause.kind !== "op"
-    ? cause
-    : greatest(link.stalls ?? [], (stall) => stall.duration_ns);
+/**
+ * The unusual part of a link's wait that is shown: its part of the cause, or else the longest. A
+ * cause is a sum over the whole path, and a step's over all its generations.
+ */
+function stallOf(link: Link, cause: Cause | null): (Stall & { of_ns?: number }) | undefined {
+  const stalls = link.stalls ?? [];
+  if (!cause || cause.kind === "op") return greatest(stalls, (stall) => stall.duration_ns);
+  const own = stalls.filter(({ kind }) => kind === cause.kind);
+  const most_ns =
+    own.length > 0 ? sum(own, (stall) => stall.duration_ns) : link.duration_ns + waitOf(link);
+  return { ...cause, duration_ns: Math.min(cause.duration_ns, most_ns), of_ns: cause.duration_ns };
 }
 
 /** What the op had to wait for, in words. */
@@ -84,11 +90,12 @@ function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.El
           {cause?.kind === "op" && <span className="tag strong">cause</span>}
           {index === 0 && <span className="tag">arrives</span>}
           {stall && (
-            <span className={stall === cause ? "tag strong" : "tag"}>
+            <span className={stall.of_ns !== undefined ? "tag strong" : "tag"}>
               {" "}
-              {stall === cause && "cause: "}
+              {stall.of_ns !== undefined && "cause: "}
               {stall.kind === "message" ? "slow message" : <CauseWords cause={stall} />},{" "}
               {duration(stall.duration_ns)}
+              {(stall.of_ns ?? 0) > 1.05 * stall.duration_ns && ` of ${duration(stall.of_ns ?? 0)} in all`}
             </span>
           )}
           <Released link={link} place={props.place} />
@@ -170,7 +177,7 @@ function BarShape(props: Scales & { bar: Bar; cause: Cause | null }): JSX.Elemen
       {piece("work", bar.start, bar.end)}
       {stall &&
         piece(
-          stall === cause ? "blamed" : "excess",
+          stall.of_ns !== undefined ? "blamed" : "excess",
           Math.max(stallEnd - stall.duration_ns, bar.start - wait),
           stallEnd,
           STALL_PX,

@@ -1,10 +1,11 @@
 // The critical path by op. All its rows add up to the elapsed time.
 import { useContext } from "react";
-import { OpTime } from "../api";
+import { api, OpTime } from "../api";
 import { PathPart } from "../culprits/Who";
 import { count, duration, percent } from "../format";
 import { limitOf, More, StepWord } from "../parts";
 import { rangeOf, viewLink, ViewProps } from "../place";
+import { canAsk } from "../report";
 
 const PART_OF: Partial<Record<OpTime["kind"], string>> = {
   op: "work",
@@ -28,9 +29,19 @@ function Bar({ row, most_ns }: { row: OpTime; most_ns: number }): JSX.Element {
   );
 }
 
-export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Element {
-  const { place, route, rows } = props;
+function Delays({ place, route, row }: ViewProps & { row: OpTime }): JSX.Element {
   const word = useContext(StepWord);
+  const fields = { kind: row.kind, op: row.op, ...rangeOf(route) };
+  if (!canAsk(api.slowSteps(place, fields))) return <>{duration(row.noise_ns)}</>;
+  return (
+    <a title={`The ${word}s that it delayed`} href={viewLink("steps", place, fields)}>
+      {duration(row.noise_ns)}
+    </a>
+  );
+}
+
+export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Element {
+  const { route, rows } = props;
   const limit = limitOf(route, 12);
   return (
     <>
@@ -63,18 +74,7 @@ export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Ele
                     : row.imbalance_ns > 0 && duration(row.imbalance_ns))}
               </td>
               <td className="figure">
-                {row.noise_ns > 0 && (
-                  <a
-                    title={`The ${word}s that it delayed`}
-                    href={viewLink("steps", place, {
-                      kind: row.kind,
-                      op: row.op,
-                      ...rangeOf(route),
-                    })}
-                  >
-                    {duration(row.noise_ns)}
-                  </a>
-                )}
+                {row.noise_ns > 0 && <Delays {...props} row={row} />}
               </td>
             </tr>
           ))}

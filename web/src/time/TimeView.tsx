@@ -7,6 +7,7 @@ import { duration, percent, steps } from "../format";
 import { Await, NodeWord, Noun, StepWord, Toggle } from "../parts";
 import { isByClock, rangeOf, ViewProps } from "../place";
 import { NoSteps, useZoom } from "../plot/Zoom";
+import { RoutineChart } from "../routines/RoutineChart";
 import { ComponentTable } from "./ComponentTable";
 import { JobCard } from "./JobCard";
 import { NodeTable } from "./NodeTable";
@@ -45,6 +46,7 @@ export function TimeView(props: ViewProps): JSX.Element {
   const breakdown = useAnswer(api.breakdown(place, { ...range, columns: COLUMNS }), live);
   const summary = useAnswer(api.profileSummary(place, range), live);
   const ops = useAnswer(api.opTimes(place, range), live);
+  const routines = useAnswer(run?.mpi ? api.routineTimes(place, range) : undefined, live);
   const nodes = useAnswer(api.nodeTimes(place, range), live);
   const coupled = useContext(Components).length > 0;
   const components = useAnswer(coupled ? api.componentTimes(place, range) : undefined, live);
@@ -85,6 +87,12 @@ export function TimeView(props: ViewProps): JSX.Element {
               <Await asked={components}>
                 {({ rows }) => <ComponentTable rows={rows} place={place} />}
               </Await>
+            </section>
+          )}
+          {run.mpi && (
+            <section className="card">
+              <h2>Routines on the critical path</h2>
+              <Await asked={routines}>{({ rows }) => <RoutineChart {...props} rows={rows} />}</Await>
             </section>
           )}
           <section className="card">
