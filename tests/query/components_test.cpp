@@ -135,9 +135,9 @@ TEST(RankGains, LeaveAServersWaitForItsFirstBatch) {
 
 TEST(CutNames, KeepTheModelsOwnRoutine) {
   EXPECT_EQ(last_columns("step:80-95 (advect to mix > exchange > send)", 24),
-            "step:80-95 (...e > send)");
+            "step:80-95 (... > send)");
   EXPECT_EQ(last_columns("step:80-95 (advect to mix) on rank 3, +2.0 ms", 24),
-            "...x) on rank 3, +2.0 ms");
+            "...) on rank 3, +2.0 ms");
   const std::string fortran =
       "oce_ale_module::oce_timestep_ale (oce_dyn_module::visc_filt_bcksct to g_comm::halo)";
   EXPECT_EQ(last_columns(fortran, 44), "oce_timestep_ale (visc_filt_bcksct to halo)");
