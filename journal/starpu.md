@@ -51,6 +51,8 @@ Posting all again split other ranks' waits in two, so only those are that were m
 No decoy was blamed. One of the two misses of a seldom task was a wrong answer, which named the right rank's MPI thread. The site of all tasks was why, which is mended.
 In the other misses a longer wait came first, mostly a transfer of unknown cause. The guess is that the program's dozing in `MPI_Test` holds a lock of StarPU's, for which a worker queues before it can hand a send over.
 
+Since these counts, a trial is void too if its whole step lost twice the delay: starved at idle priority, MPI threads lost up to 840 ms that the witness did not see.
+
 A later sweep of two modes shared its two cores with up to four other jobs from its middle on. It named 81 of 106 and 83 of 101, since the usual step grew by more than a delay, and had no wrong answer.
 
 | Other runs, once each, with the trials of decoys | Found |

@@ -54,6 +54,12 @@ class Witness:
         self.usual_us = {name: statistics.median(ones) if name not in ("checkpoint", "send") else 0
                          for name, ones in lengths.items()}
 
+    def beyond_quickest_us(self, step: int) -> int:
+        """Of the whole step. It shows what was lost between tasks too, as by StarPU's threads."""
+        ends = {one: max(run[3] for run in runs) for one, runs in self.runs.items() if runs}
+        lengths = {one: end - ends[one - 1] for one, end in ends.items() if one - 1 in ends}
+        return lengths[step] - min(lengths.values())
+
     def lost_us(self, step: int, rank: int, name: str) -> float:
         return sum(max(to_us - from_us - self.usual_us[name], 0)
                    for *who, from_us, to_us in self.runs[step] if who == [rank, name])
@@ -95,7 +101,8 @@ def judge(kind: str, rank: int, step: int, record: Json, witness: Witness, unit_
                                      witness.slack_us(one, cause["node"]) > 2 * unit_us
                                      for one in near):
             return "wrong"
-    if witness.other_loss_us(step, TASKS.get(kind)) > delay_us / 2:
+    if (witness.other_loss_us(step, TASKS.get(kind)) > delay_us / 2 or
+            witness.beyond_quickest_us(step) > 2 * delay_us):
         return "void"
     if kind == "decoy":
         return "miss" if any(name_of(one) == "archive" for one in causes) else "right"
