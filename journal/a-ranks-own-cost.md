@@ -44,7 +44,20 @@ One rank on a busy Intel machine, where builds took turns on each core. Mean ns 
 | Prefetching the next wrappers and their data as long work ends | 1,865 to 1,748 | 3,082 to 3,036 | 26,400 to 26,700 | No: the first call pays what the others save |
 | One copy of the usual path for all wrappers | 1,576 to 1,799 | 2,852 to 3,008 | 23,500 to 25,100 | No |
 
+**On 24 ranks of the idle machine the kept change did not show.** In two runs each, work of 245 us cost 0.70 and 0.75% before, and 0.80 and 0.67 after. Work of 2.4 ms through 4 MB cost 0.97 and 0.97 before, and 1.34 and 0.98 after.
+
 While looks are over budget, a long op's alarm now serves the exchange after it too. That halves the alarms of such a job: 1,999 for 1,000 ops before, and at most 1,050 now.
+
+## Real programs
+
+These are parts of the cost, and no slowdowns: the timing of whole runs failed, on a crowded machine and then for lack of time.
+
+| Program | Measured | Figure |
+| --- | --- | --- |
+| miniWeather, 8 ranks, busy machine | Samples in the probe; its system calls | 0.25%; 0.28% |
+| FESOM2, the same | Samples in the probe | 0.53% |
+| Solver at about 16,000 sums a second, 7 ranks, busy machine | Wrappers switched on and off, three runs | 0.5 to 1.1%; TALP 3.2 to 3.7; control -0.7 to -0.2 |
+| LAMMPS, 24 ranks, idle machine | Some core held by lastin's threads, in one short run with its start | **3.5%**, of which the agent is most. The longest hold was 8.9 ms. |
 
 ## What would gain, at the price of an answer
 
