@@ -68,7 +68,8 @@ def test_a_routine_narrows_each_answer(model):
     assert narrowed("profile")[0]["op"].startswith("write_field:")
     ranks = narrowed("profile", "--by", "rank")
     assert sorted(row["node"] for row in ranks) == [0, 1]
-    assert all(0.024e9 <= row["work_ns"] < row["covered_ns"] / 2 for row in ranks)
+    # Rank 0 has just 24 ms, and a window that reaches outside the steps counts in proportion.
+    assert all(0.012e9 <= row["work_ns"] < row["covered_ns"] / 2 for row in ranks), ranks
     assert {row["generation"] for row in narrowed("top")} <= set(OUTPUT_STEPS)
     assert all("write_field" in row["op"] or "halo" in row["op"]
                for by in ("op", "rank", "host") for row in narrowed("top", "--by", by))
