@@ -79,6 +79,7 @@ void StepBuilder::start(Label barrier, Cut cut, std::optional<Output> output) {
   output_ = std::move(output);
   open_.reset();
   last_calls_.clear();
+  latest_steps_ns_ = {};
   for (Site& site : sites_) site.in_earlier_step = false;
 }
 
@@ -364,7 +365,12 @@ bool StepBuilder::lacks_its_work(const End& end) const {
 }
 
 bool StepBuilder::is_too_soon(Nanos end_ns) const {
-  return open_ && 4 * (end_ns - open_->start_ns) < usual_.duration_ns().value_or(0);
+  // After a slow spell, the usual step is still that of the spell.
+  std::array latest_ns = latest_steps_ns_;
+  std::ranges::sort(latest_ns);
+  const Nanos median_ns = latest_ns.front() > 0 ? latest_ns[latest_ns.size() / 2] : INT64_MAX;
+  return open_ &&
+         4 * (end_ns - open_->start_ns) < std::min(usual_.duration_ns().value_or(0), median_ns);
 }
 
 bool StepBuilder::is_about_usual(const End& end) const {
@@ -440,6 +446,8 @@ void StepBuilder::close_step() {
     if (output_) output_->dropped(open_->number, open_->dropped);
     return;
   }
+  std::shift_left(latest_steps_ns_.begin(), latest_steps_ns_.end(), 1);
+  latest_steps_ns_.back() = duration_ns;
   if (output_) {
     add_row(*open_);
     const auto longest = std::ranges::find(legs_, longest_.leg, &StepLeg::number);

@@ -171,6 +171,7 @@ class StepBuilder {
   std::optional<Label> moved_to_;  // Within the open step.
   Label begins_at_;
   NodeSet members_;
+  std::array<Nanos, 3> latest_steps_ns_{};
   Label mark_call_{kMarkCall};
   Cut cut_;
   std::optional<Output> output_;

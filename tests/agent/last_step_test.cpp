@@ -83,6 +83,14 @@ TEST_F(LastStep, IsNotTheEndOfALoopWhoseOnlyCallSaysWhenToLeave) {
   EXPECT_EQ(end(), 30U);
 }
 
+TEST_F(LastStep, WithAShortSolveIsKeptJustAfterASlowSpell) {
+  for (int n = 1; n <= 100; ++n) {
+    call(kCfl, n > 50 && n < 97 ? 200 * kMilli : 8 * kMilli);
+    solve(n < 100 ? 20 + n % 7 : 10, 100 * kMicro);
+  }
+  EXPECT_EQ(end(10 * kMicro), 100U);
+}
+
 TEST_F(LastStep, AloneHasADoubtIfNoCallTellsItFromOutput) {
   turn(30, 3, 0);
   ASSERT_EQ(end(8 * kMilli), 30U);
