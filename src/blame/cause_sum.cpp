@@ -33,6 +33,10 @@ SlowFile file_of_both(const Cause& sum, Nanos first_ns, const Cause& second) {
 bool same_culprit(const Cause& a, const Cause& b) {
   if (a.kind != b.kind || a.scope != b.scope) return false;
   if (a.kind == CauseKind::profiler) return true;
+  // A stop must not speak for lost cores, which need another remedy.
+  if (a.kind == CauseKind::relay &&
+      (a.state == ThreadState::stopped) != (b.state == ThreadState::stopped))
+    return false;
   return (a.scope == CauseScope::all || (a.node == b.node && a.peer == b.peer)) &&
          (a.kind == CauseKind::relay || a.kind == CauseKind::message || same_op(a.op, b.op));
 }
