@@ -35,5 +35,16 @@ TEST(CauseWords, ClearNoNodeThatHasAPartOfItsOwn) {
   EXPECT_THAT(cause_words(record), HasSubstr("no node is charged for that part"));
 }
 
+TEST(CauseWords, ASleepInACallOfMpiIoIsNoPause) {
+  Record record = with_long_write();
+  record.cause = {.kind = CauseKind::relay,
+                  .op = Label("MPI_File_open in main"),
+                  .duration_ns = 40 * kMilli,
+                  .state = ThreadState::blocked};
+  EXPECT_THAT(cause_words(record), HasSubstr("The cause is file I/O on"));
+  record.cause->state = ThreadState::stopped;
+  EXPECT_THAT(cause_words(record), testing::Not(HasSubstr("file I/O")));
+}
+
 }  // namespace
 }  // namespace lastin::query

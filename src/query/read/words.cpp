@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/link_kind.h"
 #include "query/read/escape.h"
 
 namespace lastin::query {
@@ -113,8 +114,10 @@ std::string cause_text(const Culprit& culprit, std::string_view node_word,
   if (culprit.kind == CauseKind::profiler) return "lastin itself, " + excess;
   if (culprit.kind == CauseKind::unknown) return "a wait of unknown cause, " + excess;
   if (culprit.scope == CauseScope::link) return "a slow message between hosts, " + excess;
+  const bool in_file = kind_of_name(culprit.op.name()) == LinkKind::file_call;
   const std::string what = culprit.kind == CauseKind::op ? std::string(culprit.op.name()) + " on"
                            : culprit.kind == CauseKind::message ? "a slow message at"
+                           : in_file                            ? "a wait in file I/O on"
                            : node_word == kRank                 ? "a pause on"
                                                                 : "a stalled relay at";
   if (culprit.scope == CauseScope::all && !component.empty())

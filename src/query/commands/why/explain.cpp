@@ -6,6 +6,7 @@
 #include <array>
 #include <numeric>
 
+#include "base/link_kind.h"
 #include "query/commands/why/step_words.h"
 #include "query/read/escape.h"
 #include "query/read/sweep.h"
@@ -261,6 +262,12 @@ std::string what_took_long(const Source& source, const Record& record, std::stri
           "It held up {}.",
           node, noun, raw(cause.peer), took, usual, held_up);
     case CauseKind::relay:
+      if (cause.state == ThreadState::blocked &&
+          kind_of_name(cause.op.name()) == LinkKind::file_call) {
+        return fmt::format(
+            "The cause is file I/O on {}, which slept for {} in {}. That held up {}.", node,
+            time_text(cause.excess_ns()), cause.op.name(), held_up);
+      }
       if (source.run->mpi) {
         return fmt::format(
             "The cause is {}, which lost {}, as a rank does when it is paused or short of a core. "
