@@ -11,7 +11,7 @@ Repeated 3 of 3 times. The control, four tiles of twice the length, is charged 5
 and as its workers need further rounds. The model now reads 5.4 s of 10.9.
 
 The limit was first its surplus in all ops. A model testing that found a healthy op charged with what the node lost in another.
-It is not done under MPI, where components that share code, and ranks that leave calls out, differ in their runs for other reasons.
+It was [at first](rank-with-more-blocks-is-not-charged.md) not done under MPI, where components that share code, and ranks that leave calls out, differ in their runs for other reasons.
 
 **Cost.** None.
 

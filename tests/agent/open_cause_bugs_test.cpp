@@ -94,23 +94,6 @@ TEST(OpenCauseBugs, APeerOfANonblockingExchange) {
   RecordProperty("charged_rank", charged_rank(true));
 }
 
-// The largest tile takes twice its usual time.
-TEST(OpenCauseBugs, ADelayAmongVeryUnequalTiles) {
-  const auto charges = [](std::array<Nanos, 4> tiles_ms) {
-    const auto add_step = [&](Scenario& scenario, std::uint32_t n) {
-      for (std::uint32_t rank = 0; rank < tiles_ms.size(); ++rank)
-        delay_next_work(scenario, rank, tiles_ms.at(rank) * kMilli);
-      if (n == 100) delay_next_work(scenario, 3, 10 * kMilli);
-      scenario.order.insert(scenario.order.end(), {0, 1});
-    };
-    return charges_of_step(
-        marked_model({{Verb::sendrecv, 10 * kMicro}, {Verb::allreduce, 10 * kMilli}}, add_step),
-        100);
-  };
-  EXPECT_NEAR(charges({10, 10, 10, 10}).to_ranks_us, 10'000, 1'000);
-  RecordProperty("charged_us", charges({0, 4, 7, 10}).to_ranks_us);
-}
-
 TEST(OpenCauseBugs, ARareLoopOfOneRankThatIsAloneOnItsHost) {
   const auto charges = [](std::uint32_t ranks_per_host) {
     const auto add_step = [&](Scenario& scenario, std::uint32_t n) {

@@ -133,10 +133,16 @@ TEST(SeldomWork, OfASlowRowIsHeldAgainstTheRowsThatRanItToo) {
   EXPECT_NEAR(charged_ns, 12 * kMilli, 2 * kMilli);
 }
 
-// The third's figure is for tests/e2e/known/test_simulated_figures.py.
-TEST(SeldomWork, OfAWholeComponentIsNoRanksInItsOwnBarrierThoughAllMeet) {
-  EXPECT_EQ(output_charges(3, 9, 1, 0, true).first, (std::map<NodeId, Nanos>()));
-  RecordProperty("ranks_named", static_cast<int>(output_charges(3, 9, 2, 0, true).first.size()));
+TEST(SeldomWork, OfAWholeComponentIsNoRanksThoughAllMeet) {
+  for (const std::uint32_t ranks_per_host : {9, 3, 1}) {
+    for (const std::uint32_t of : {0, 1, 2}) {
+      SCOPED_TRACE(testing::Message() << ranks_per_host << " to a host, barrier " << of);
+      EXPECT_EQ(output_charges(3, ranks_per_host, of, 0, true).first, (std::map<NodeId, Nanos>()));
+      auto slow_ns = output_charges(3, ranks_per_host, of, 10 * kMilli, true).first;
+      EXPECT_NEAR(slow_ns[NodeId{4}], 200 * kMilli, 30 * kMilli);
+      EXPECT_EQ(slow_ns.size(), 1U);
+    }
+  }
 }
 
 }  // namespace

@@ -113,6 +113,20 @@ TEST_P(UnevenWork, PeriodicWorkOfAllWithAnExchangeOfItsOwnIsACause) {
   for (const std::size_t step : {30, 140}) expect_on_all(step, 24 * kMilli);
 }
 
+TEST_P(UnevenWork, ADelayAmongVeryUnequalTilesIsItsRanksAndThatOfAllIsNobodys) {
+  scenario.step = {{Verb::sendrecv, 10 * kMicro}, {Verb::allreduce, 10 * kMilli}};
+  for (std::uint32_t n = 1; n <= 150; ++n) {
+    mark(n);
+    run(0, [=](std::uint32_t rank) {
+      const bool doubled = n == 130 || (n == 100 && rank == 3);
+      return std::array<Nanos, 4>{0, 4, 7, 10}.at(rank % 4) * (doubled ? 2 : 1) * kMilli;
+    });
+    run(1);
+  }
+  expect_on_one_of(100, {3}, 10 * kMilli);
+  EXPECT_EQ(charged_in(130).ranks, NodeSet());
+}
+
 // The simulator's ranks all make the same calls, so the others' further turns take no time.
 class UnevenTurns : public UnevenWork {
  protected:

@@ -33,7 +33,7 @@ set(second_if_sanitized
     spells_and_ranges time_of_day viewer viewer_experiments viewer_figures viewer_loops viewer_model
     viewer_time viewer_use
     # or judge rates, and other timed files take the agent through the same code.
-    mpi_accounts mpi_causes mpi_grown_calls mpi_states own_threads)
+    mpi_accounts mpi_causes mpi_grown_calls mpi_states own_threads uneven_work)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)

@@ -43,7 +43,7 @@ std::vector<double> charged_tiles(const std::vector<Tiles>& own, const std::vect
   for (std::size_t op = 0; op < own.size(); ++op) {
     if (own[op].count > 0) on_path.push_back(&tables[op]);
   }
-  fold_further_runs(on_path, spans, work_ns);
+  fold_further_runs(on_path, spans, work_ns, [] { return true; });
   std::vector<double> charged;
   for (const OpTable& table : tables) {
     Standing standing;

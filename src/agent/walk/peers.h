@@ -22,6 +22,7 @@ struct Peers {
     std::uint64_t step = 0;
     std::uint64_t number_in_step = 0;  // As `number`.
     std::uint64_t most_voters = 0;     // Of each host, if a sample will do.
+    bool by_own_runs = false;  // The typical time is the rank's own, so each goes by its own.
 
     static Question about(const OpKind& op, Nanos late_ns, RunTime since, RunTime until) {
       return {op.key, op.origin, op.site, op.region, std::nullopt, late_ns, since, until};

@@ -1,6 +1,7 @@
 #include "agent/walk/seldom_survey.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace lastin::agent {
@@ -131,6 +132,18 @@ std::optional<ThreadState> state_of_short_runs(Rank& rank, Nanos work_ns, RunTim
   return std::nullopt;
 }
 
+// It is the same for ranks that keep making the same collectives, from the same places.
+std::uint64_t code_of(Rank& rank) {
+  constexpr std::uint64_t kRunsOfALoop = 8;
+  std::set<std::uint64_t> sites;
+  each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
+    if (rank.op(index).ends_in_generation &&
+        rank.reader().segment().ops[index].runs.load(std::memory_order_acquire) >= kRunsOfALoop)
+      sites.insert(kind.site);
+  });
+  return std::reduce(sites.begin(), sites.end());
+}
+
 // Of some ranks but their busiest. `sums` are of those that are not `idle`.
 PeerExcess seldom_votes(const LogHistogram& sums, std::uint64_t idle) {
   const std::uint64_t working = std::max<std::uint64_t>(sums.runs(), 1) - 1;
@@ -216,12 +229,16 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
     const auto has_any = [&](const NodeSet& of) { return of.without(component->members) != of; };
     const bool fellow =
         !member && (tally.ran_main_op() || (component != nullptr && has_any(question.outsider)));
-    if (fellow) answer.fellows.add(rank);
+    if (fellow) {
+      Code& code = answer.fellows_by_code[code_of(host.find(rank))];
+      code.ranks.add(rank);
+      code.ran_main_op |= tally.ran_main_op();
+      if (work.sum_ns > 0) code.sums.add(work.sum_ns);
+    }
     if (work.sum_ns > 0) {
       answer.sums.add(work.sum_ns);
       if (member || tally.ran_main_op()) answer.members_sums.add(work.sum_ns);
       if (!member) answer.others_sums.add(work.sum_ns);
-      if (fellow) answer.fellows_sums.add(work.sum_ns);
     } else if (member) {
       ++answer.idle_members;
     } else {
@@ -234,13 +251,18 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
   return answer;
 }
 
+void SeldomAnswer::Code::add(const Code& others) {
+  ranks.add(others.ranks);
+  sums.merge(others.sums);
+  ran_main_op |= others.ran_main_op;
+}
+
 void SeldomAnswer::add(const SeldomAnswer& others) {
   if (others.busiest.sum_ns > busiest.sum_ns) busiest = others.busiest;
   sums.merge(others.sums);
   members_sums.merge(others.members_sums);
   others_sums.merge(others.others_sums);
-  fellows_sums.merge(others.fellows_sums);
-  fellows.add(others.fellows);
+  for (const auto& [hash, code] : others.fellows_by_code) fellows_by_code[hash].add(code);
   idle_apart += others.idle_apart;
   idle_members += others.idle_members;
   idle_others += others.idle_others;
@@ -258,9 +280,14 @@ PeerExcess SeldomAnswer::peers_of(NodeId rank, const NodeSet& members) const {
   PeerExcess nearest;
   if (member) {
     nearest = seldom_votes(members_sums, idle_members);
-  } else if (fellows.contains(rank)) {
-    const std::uint64_t all = fellows.size();
-    nearest = seldom_votes(fellows_sums, all - std::min(fellows_sums.runs(), all));
+  } else {
+    Code fellows;
+    for (const auto& [hash, code] : fellows_by_code) {
+      if (code.ran_main_op || code.ranks.contains(rank)) fellows.add(code);
+    }
+    const std::uint64_t all = fellows.ranks.size();
+    if (fellows.ranks.contains(rank))
+      nearest = seldom_votes(fellows.sums, all - std::min(fellows.sums.runs(), all));
   }
   const PeerExcess widest = peers(member);
   return nearest.common_ns() > widest.common_ns() ? nearest : widest;
@@ -276,13 +303,18 @@ void SeldomAnswer::encode(ByteWriter& out) const {
   sums.encode(out);
   members_sums.encode(out);
   others_sums.encode(out);
-  fellows_sums.encode(out);
-  fellows.encode(out);
   out.varint(idle_members);
   out.varint(idle_others);
   out.varint(idle_apart);
   out.varint(regular.size());
   for (const std::uint64_t op : regular) out.fixed(op);
+  out.varint(fellows_by_code.size());
+  for (const auto& [hash, code] : fellows_by_code) {
+    out.fixed(hash);
+    code.ranks.encode(out);
+    code.sums.encode(out);
+    out.u8(code.ran_main_op ? 1 : 0);
+  }
 }
 
 SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
@@ -291,13 +323,15 @@ SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
                       LogHistogram::decode(in),
                       LogHistogram::decode(in),
                       LogHistogram::decode(in),
-                      LogHistogram::decode(in),
-                      NodeSet::decode(in),
+                      {},
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes)};
   for (std::size_t left = in.count(); left > 0; --left)
     answer.regular.insert(in.fixed<std::uint64_t>());
+  for (std::size_t left = in.count(); left > 0; --left)
+    answer.fellows_by_code.insert(
+        {in.fixed<std::uint64_t>(), {NodeSet::decode(in), LogHistogram::decode(in), in.u8() != 0}});
   return answer;
 }
 

@@ -49,9 +49,17 @@ struct SeldomAnswer {
   Work busiest;
   LogHistogram sums;          // Of each rank that has run any of the ops,
   LogHistogram members_sums;  // of those of them that are members or have run the main op,
-  LogHistogram others_sums;   // that are no members,
-  LogHistogram fellows_sums;  // and that are `fellows`.
-  NodeSet fellows;  // No members, but in the outsider's component or have run the main op.
+  LogHistogram others_sums;   // and that are no members.
+  // Fellows are no members, but in the outsider's component or have run the main op. They go by the
+  // code that they run, which tells components apart though all of them meet.
+  struct Code {
+    NodeSet ranks;
+    LogHistogram sums;
+    bool ran_main_op = false;
+
+    void add(const Code& others);
+  };
+  std::map<std::uint64_t, Code> fellows_by_code;
   std::uint64_t idle_members = 0;
   std::uint64_t idle_others = 0;
   std::uint64_t idle_apart = 0;  // Of those, in a component that the path does not pass through.

@@ -139,7 +139,7 @@ std::vector<double> unmatched_shares(std::span<OpTable* const> tables, std::span
 }  // namespace
 
 void fold_further_runs(std::span<OpTable* const> tables, std::span<const Span> spans,
-                       std::span<const double> work_ns) {
+                       std::span<const double> work_ns, const std::function<bool()>& are_peers) {
   std::vector<double> unmatched;
   for (OpTable* table : tables) {
     const CountedOp op = count_runs(*table, spans);
@@ -147,6 +147,7 @@ void fold_further_runs(std::span<OpTable* const> tables, std::span<const Span> s
     for (std::size_t node = 0; node < nodes; ++node) {
       const double further = op.counts[node].further_runs();
       if (further <= 0) continue;
+      if (!are_peers()) return;
       if (unmatched.empty()) unmatched = unmatched_shares(tables, spans, work_ns);
       const double share = unmatched[node] * std::min(further / op.counts[node].above_runs, 1.0);
       for (std::size_t slice = 0; slice < spans.size(); ++slice) {

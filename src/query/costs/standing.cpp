@@ -8,6 +8,7 @@
 #include "query/costs/further_runs.h"
 #include "query/costs/op_judge.h"
 #include "query/costs/rivals.h"
+#include "query/steps/components.h"
 #include "query/totals/skipped_calls.h"
 
 namespace lastin::query {
@@ -344,6 +345,47 @@ class FirstCauses {
   std::unordered_map<std::uint64_t, std::vector<float>> caused_ns_;  // As the tables' cells.
 };
 
+// By slice and then by node: the longest window that has a fair part of the slice.
+using WindowLengths = std::vector<double>;
+
+void note_length(WindowLengths& lengths_ns, const Slices& slices, std::size_t nodes,
+                 const TotalsWindow& window) {
+  const Period period = Period::of(window);
+  slices.spread(window, [&](std::size_t slice, float share) {
+    if (share < 0.5 && slices.at(slice).share_in(period) < 0.1) return;
+    for (const OpTotals& row : window.rows) {
+      if (raw(row.node) >= nodes) continue;
+      double& known_ns = lengths_ns[slice * nodes + raw(row.node)];
+      known_ns = std::max(known_ns, static_cast<double>(period.length_ns()));
+    }
+  });
+}
+
+// Without the slices in which hosts' counts of runs cannot be compared: one has lost its totals, or
+// its agent was away and left one long window, which says nothing of when the runs were.
+std::vector<Span> evenly_covered(std::vector<Span> spans, const Coverage& coverage,
+                                 const WindowLengths& lengths_ns) {
+  const std::size_t nodes = coverage.size() / spans.size();
+  for (std::size_t slice = 0; slice < spans.size(); ++slice) {
+    for (const std::vector<double>* cells : {&coverage, &lengths_ns}) {
+      const auto [least, most] =
+          std::ranges::minmax(std::span(*cells).subspan(slice * nodes, nodes));
+      if (least < 0.95 * most) spans[slice] = {};
+    }
+  }
+  return spans;
+}
+
+// Components that share code differ in their runs by their time steps, and not by their load.
+bool is_one_model(const Source& source) {
+  if (!source.run->mpi) return true;
+  try {
+    return components_of(*source.reader, *source.run).size() == 1;
+  } catch (const Unsure&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
@@ -368,6 +410,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
   std::vector<double> all_work_ns(slices.size() * nodes);
   LongWindows long_windows(slices.size() * nodes);
   Coverage coverage(slices.size() * nodes);
+  WindowLengths window_lengths_ns(slices.size() * nodes);
   totals.each_of_nodes({kRunStart, period}, [&](const TotalsWindow& window) {
     slices.spread(window, [&](std::size_t slice, float share) {
       for (const OpTotals& row : window.rows) {
@@ -379,6 +422,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     add_like_work(tables, slices, window);
     note_if_long(long_windows, slices, nodes, window);
     note_coverage(coverage, slices, nodes, window);
+    note_length(window_lengths_ns, slices, nodes, window);
   });
   forget_slivers(tables, coverage, nodes);
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
@@ -387,12 +431,16 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     note_surplus(table, nodes);
     all_tables.push_back(&table);
   }
+  const Source& source = paths.front().source();
+  std::optional<bool> one_model;
   FirstCauses first_causes;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
         add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
     if (paths.size() > 1) first_causes.note_or_apply(tables, nodes);
-    if (!paths[i].source().run->mpi) fold_further_runs(all_tables, spans, all_work_ns);
+    fold_further_runs(
+        all_tables, source.run->mpi ? evenly_covered(spans, coverage, window_lengths_ns) : spans,
+        all_work_ns, [&] { return *(one_model = one_model ? *one_model : is_one_model(source)); });
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)

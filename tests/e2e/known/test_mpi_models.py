@@ -13,14 +13,6 @@ def test_a_delay_in_an_averaging_window_is_in_its_own_step(lastin, model):
         assert found[50]["duration_ns"] > 500e6
 
 
-@known_issue("rank-with-more-blocks-is-not-charged")
-def test_a_rank_that_always_has_more_blocks_is_charged(lastin, model):
-    ring(lastin, 4, model("uneven_work"), "blocks", 150).finish()
-    lost_ns = charged(lastin.json("top", "--by", "rank"), node=2)
-    with promised():
-        assert lost_ns > 0.9e9  # Of 1.8 s.
-
-
 @known_issue("many-fields-took-more-than-their-step")
 def test_output_of_many_short_fields_takes_no_longer_than_its_step(lastin, model):
     ring(lastin, 8, model("many_fields")).finish()

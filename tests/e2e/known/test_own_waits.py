@@ -1,7 +1,5 @@
 """Open bugs in the causes of a rank that loops or waits by itself."""
 
-from statistics import median
-
 from known_issues import known_issue, promised
 from model_jobs import charged, model, own_cache, ring, steps  # noqa: F401
 
@@ -28,13 +26,3 @@ def test_a_rank_that_always_waits_for_its_thread_does_not_work_meanwhile(lastin,
     nodes = lastin.json("profile", "--by", "node")
     with promised():  # In a step they work for 15 and 35 ms.
         assert charged(nodes, "work_ns", node=0) < 0.75 * charged(nodes, "work_ns", node=1)
-
-
-@known_issue("napping-waiter-is-blamed")
-def test_a_rank_that_naps_while_it_waits_is_not_taken_for_paused(lastin, model):
-    ring(lastin, 4, model("napping_waits")).finish()
-    found = steps(lastin)
-    late_ns = [charged(found[number]["causes"], "excess_ns", kind="op", scope="node", node=1)
-               for number in range(50, 121, 10)]
-    with promised():
-        assert median(late_ns) > 40e6

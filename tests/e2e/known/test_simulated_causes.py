@@ -34,13 +34,6 @@ def test_a_peer_that_has_ended_its_nonblocking_exchange_is_not_charged(tmp_path)
         assert charged_rank == 0
 
 
-@known_issue("unequal-tiles-hide-a-delay")
-def test_a_delay_among_very_unequal_tiles_is_a_cause(tmp_path):
-    charged_us = figure(tmp_path, "ADelayAmongVeryUnequalTiles", "charged_us")
-    with promised():
-        assert charged_us > 7500  # Of 10 ms.
-
-
 @known_issue("lone-ranks-rare-loop-has-no-cause")
 def test_a_rare_loop_is_a_cause_with_one_rank_on_a_host(tmp_path):
     charged_us = figure(tmp_path, "ARareLoop", "charged_us")

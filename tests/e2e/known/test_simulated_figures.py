@@ -69,13 +69,6 @@ def test_another_components_early_output_is_named(tmp_path):
         assert named_ms > 75  # Of 100.
 
 
-@known_issue("output-blames-a-rank-where-all-components-meet")
-def test_a_wait_for_a_whole_components_output_is_put_on_no_rank(tmp_path):
-    named = int(figures_of(tmp_path, "agent_test", "SeldomWork.*ThoughAllMeet", 1)["ranks_named"])
-    with promised():
-        assert named == 0
-
-
 @known_issue("pause-of-two-nodes-adds-standing-excess")
 def test_a_pause_of_two_nodes_is_charged_once(lastin):
     pauses = [{"kind": "pause", "node": node, "at_us": 657_466, "us": 1_066_000}

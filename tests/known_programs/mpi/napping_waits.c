@@ -1,9 +1,5 @@
 // Work overlaps a sum, of which rank 1 must pass the result on. In every tenth step its work takes
-// 60 ms longer. Open MPI's waits nap, as with Open MPI 5's `nanosleep` strategy, or in the control
-// only yield.
-#if CONTROL
-#define LIBRARY_SPINS
-#endif
+// 60 ms longer. Open MPI's waits nap, as with Open MPI 5's `nanosleep` strategy.
 #include "naps.h"
 
 int main(int argc, char** argv) {

@@ -20,8 +20,8 @@ static void radiation(int step) {
 // Rank 2 has eight for four.
 static void blocks(int step) {
   lastin_step(step);
-  for (int block = 0; block < (rank == 2 && !CONTROL ? 8 : 4); ++block) {
-    nap(rank == 2 && CONTROL ? 6000 : 3000);
+  for (int block = 0; block < (rank == 2 ? 8 : 4); ++block) {
+    nap(3000);
     swap_with(rank);
   }
   nap(2000);
