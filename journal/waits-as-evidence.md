@@ -43,3 +43,15 @@ On real processes, in one run each on a busy machine. The models are those of th
 - **That the mean replaces the margin's rules.** It does not. If another rank is usually last, the mean can stay the same while a new rank takes the lead, and only the margin shows that.
   Stores of released versions need those rules too, to keep their answers. So the judge has grown, and none was deleted.
 - **That a generation with a place of its own ends with an op of another name.** Only a real run showed otherwise: two ops that differ in their callers can share a label. The record's own usual time now tells too.
+
+## On a real model
+
+Two stores of FESOM2's channel case were read with and without the mean wait. Of 108 and 360 steps, 3 and 2 differed, and none named another rank.
+The three end with a zonal mean, whose cause on all ranks fell by about 2 ms or more, since it no longer holds the usual work before it. The other two moved by 0.1 ms.
+
+## Tests that were rewritten
+
+Nine expected failures became tests of the gate. Three stay on real processes, in `tests/e2e/test_uneven_work.py`: radiation, napping waits, and a rank with more blocks, which now has 100 steps for 150.
+Four moved from real processes to `tests/agent/uneven_work_test.cpp`: two writers, one rank's turns, one row's turns, and late diagnostics. The two on unequal tiles and on components that all meet were simulated already, and now assert more.
+
+The simulated row is checked from step 100. At step 60 of that fast model the latest usual steps have no chain, and the turns read `unknown`.
