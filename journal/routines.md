@@ -58,3 +58,23 @@ so it now takes the instruction's offset, and lines are decoded once for a new s
 | From nine frames down in a library | 18 | 77 | 329 |
 
 So a solver that makes 20,000 calls a second under Python pays half a percent more for its names.
+
+## Speed
+
+`fill_night`'s 864,000 steps on 4,096 ranks, with 100 ops each and no call tree. One run each, on eight shared cores at a load of 40 to 100, where the plain `profile` took three times its usual 1.06 s.
+
+| Command | Seconds |
+| --- | --- |
+| `profile`, for scale | 3.3 |
+| `profile --by routine`, and of one step | 1.4, 0.2 |
+| `profile --routine`, by op and by rank | 3.7, 0.6 |
+| `top --routine`, by step, op and rank | 0.2, 2.1, 2.6 |
+| `compare`, plain and by routine | 1.8, 2.1 |
+
+So a second is not shown. By op and in `top`, a routine's answer is the whole run's, narrowed, and costs as much: the search for standing excess. Giving that only the routine's ops is the next step.
+Reading a comparison's paths and rankings at once took it from 4.2 to 2.1 s.
+
+## What was checked
+
+Two tests had pinned a cut in the middle of a name, and were rewritten: `CutNames.KeepTheModelsOwnRoutine` and the golden `ordinary_row`.
+The new facts shifted the simulators' timing, and so showed a fault of walks after a long cut ([vague clocks](bugs/vague-clocks-mix-up-generations.md)), which was mended first.
