@@ -40,6 +40,20 @@ The first was not timed by itself. With the second, those searches are 4% of the
 **That did not make `test_successors_number_persistent_and_remade_collectives_alike` quicker under ThreadSanitizer:** 22, 11, 13 and 11 s, against 10, 10, 10 and 18 before, on a crowded machine.
 The first agent still takes its whole core there, and three fifths of the agents' time is for the 3,000 communicators that the program makes in a second.
 
+## On an idle machine
+
+24 ranks at 40 sums a second on 32 AMD EPYC cores, in three rounds that took turns. The later build, 3115677f, also walks every generation that lost a millisecond, saves ranks' waits, and has cheaper wrappers.
+
+| In percent | One host | Twelve hosts | Control |
+| --- | --- | --- | --- |
+| Held in runs of 4 s, at ec2742be | 1.22, 1.13, 1.09 | 2.10, 1.33, 1.11 | |
+| Held, now | 1.19, 1.10, 0.79 | 1.60, 1.28, 1.28 | |
+| Slowdown of whole runs of 20 s, now | 0.2, 1.8, 0.3 | -0.8, 2.8, 0.9 | -3.0, 0.6, -1.8 |
+| The same against the control's run | 3.3, 1.2, 2.2 | 2.3, 2.2, 2.8 | |
+
+**The gain in held time is not shown, and the aims of 0.5 and 0.8 are missed.** Two plain runs differed by up to 3%, so these do not show that the slowdown is under 2% either.
+The changes were chosen by profiles of 8 ranks on a busy Intel machine, where ticks are long and many. No profile was taken on this one, and that should come next.
+
 ## What is left
 
 From the kernel's record of context switches, for 8 ranks. A burst comes every 320 ms, so 0.32 ms is 0.1% held.
