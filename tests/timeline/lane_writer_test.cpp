@@ -18,6 +18,7 @@ struct Machine {
   std::int64_t sleeps = 0;
   std::int64_t turns = 0;
   int system_calls = 0;
+  std::uint64_t stop_in_switches_ticks = 0;  // Once.
   CoreTag core = tag_of_core(0);
 };
 
@@ -26,7 +27,11 @@ struct CountingSystem {
   static std::uint64_t ticks_per_ms() { return 1'000 * kTicksPerUs; }
   [[nodiscard]] std::int64_t cpu_ns() const { return ++machine->system_calls, machine->cpu_ns; }
   [[nodiscard]] Switches switches() const {
-    return ++machine->system_calls, Switches{machine->sleeps, machine->turns, machine->core};
+    ++machine->system_calls;
+    const Switches switches{machine->sleeps, machine->turns, machine->core};
+    if (machine->stop_in_switches_ticks > 0) ++machine->sleeps;
+    machine->ticks += std::exchange(machine->stop_in_switches_ticks, 0);
+    return switches;
   }
   [[nodiscard]] std::int64_t queued_ns() const {
     return ++machine->system_calls, machine->queued_ns;
@@ -267,6 +272,29 @@ TEST_F(LaneWriterTest, ACallThatIsNotUsualStillCountsFromItsFirstReading) {
   writer.pass();
   writer.enter(kOtherOps, {Action::collective});
   EXPECT_EQ(writer.arrival(1, 1).ticks, machine.ticks);
+}
+
+TEST_F(LaneWriterTest, AStopWhileAnotherLossIsLookedIntoLiesInTheSameStretch) {
+  iterate(100, 20);
+  spend(20);
+  writer.enter(kOtherOps, {});
+  const std::uint64_t entered = machine.ticks;
+  spend(400, 200);
+  ++machine.turns;
+  machine.stop_in_switches_ticks = 1'500 * kTicksPerUs;
+  std::ignore = writer.returned();
+  writer.leave();
+  const std::uint64_t left = machine.ticks;
+  iterate(1'000, 20);
+
+  std::uint64_t lost_ticks = 0;
+  const auto& marks = memory[0].lanes[0].marks;
+  for (std::uint64_t position = 0; position < marks.head(); ++position) {
+    const Mark mark = marks.at(position);
+    if (mark.kind > MarkKind::call && mark.to_ticks > entered && mark.to_ticks <= left)
+      lost_ticks += mark.amount;
+  }
+  EXPECT_EQ(lost_ticks, 1'700 * kTicksPerUs);
 }
 
 TEST_F(LaneWriterTest, ALossOfAFewInterruptsIsStillMarkedWhereItFell) {
