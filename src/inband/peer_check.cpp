@@ -519,6 +519,15 @@ void PeerCheck::on_answer(ByteReader& in) {
   ask_about_more_links();
 }
 
+bool PeerCheck::depends_on_awaited() const {
+  return std::ranges::any_of(inquiries_, [](Inquiry inquiry) {
+    if (inquiry.awaited.empty() || inquiry.excess_ns() < kLeastJudgedNs) return false;
+    inquiry.unheard.add(inquiry.awaited);
+    return split_excess({.excess_ns = inquiry.excess_ns(), .peers = inquiry.peers()}).unknown_ns >
+           0;
+  });
+}
+
 void PeerCheck::give_up() {
   gave_up_ = true;
   if (std::exchange(unanswered_, 0) == 0) return;

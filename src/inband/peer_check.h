@@ -40,6 +40,8 @@ class PeerCheck {
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
+  // Whether a delay would read `unknown` without the answers that are awaited.
+  [[nodiscard]] bool depends_on_awaited() const;
   void give_up();
   // With no time, peers count as if they had not answered.
   void set_has_time(bool has_time) { has_time_ = has_time; }

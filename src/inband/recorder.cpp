@@ -21,8 +21,8 @@ constexpr std::size_t kBatchGenerations = 256;
 constexpr std::size_t kMostHeldLinks = 4'096;
 constexpr std::size_t kFewestHeldLinks = 32;
 constexpr std::size_t kAllHeldLinks = 32'768;
-// A peer that is stopped or cut off holds a record up for no longer. One that is in a long op may
-// read its socket only at its next tick.
+// While the barrier goes on, a peer that is stopped or cut off holds a record up for no longer. One
+// that is in a long op may read its socket only at its next tick.
 constexpr Nanos kPeerTimeoutNs = 300 * kMilli;
 // Records wait for their answers one after the other. Once they are this far behind, they wait
 // less.
@@ -255,9 +255,24 @@ void Recorder::review_peers(LocalTime now) {
     answers_due_ = now + kPeerTimeoutNs;
   if (now < answers_due_)
     return void(shared_.answers_due = std::min(shared_.answers_due, answers_due_));
-  peers_.give_up();
   senders_.give_up(now);
+  if (waits_out_a_stall(now)) {
+    answers_due_ = now + kPeerTimeoutNs;
+    shared_.answers_due = std::min(shared_.answers_due, answers_due_);
+  } else {
+    peers_.give_up();
+  }
   advance();
+}
+
+// What has silenced the peers may have stopped the barrier too. Then few records wait behind this
+// one, which can have its cause once they are back, as it would if its walk had met the stall.
+bool Recorder::waits_out_a_stall(LocalTime now) {
+  if (failure_ || !usual_ns_ || drafts_.empty() || !peers_.depends_on_awaited()) return false;
+  const bool stands_still =
+      now - drafts_.back().triggered > std::max(2 * *usual_ns_, kHurriedPeerTimeoutNs / 2);
+  // The answers come a little after it has gone on.
+  return std::exchange(has_stood_still_, stands_still) || stands_still;
 }
 
 bool Recorder::finish(Draft& draft) {
@@ -331,7 +346,7 @@ void Recorder::await_peers(const Draft& draft) {
   if (!asked_ && (peers_.awaits_answers() || senders_.awaits_answers()))
     asked_ = shared_.post.now();
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
-  has_waited_again_ = false;
+  has_waited_again_ = has_stood_still_ = false;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }

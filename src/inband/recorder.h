@@ -112,6 +112,7 @@ class Recorder {
   void take_chains(Draft& draft);
   [[nodiscard]] bool crowded() const { return drafts_.size() > capacity_ / 4; }
   bool behind(const Draft& draft);
+  bool waits_out_a_stall(LocalTime now);
   void await_peers(const Draft& draft);
   [[nodiscard]] std::vector<Nanos> folded_ages_ns(const Draft& draft) const;
   bool conclude(Draft& draft);
@@ -146,6 +147,7 @@ class Recorder {
   SenderCheck senders_;
   LocalTime answers_due_;
   bool has_waited_again_ = false;
+  bool has_stood_still_ = false;  // The barrier, when answers were last due.
   std::optional<LocalTime> asked_;
   // What records have waited for answers while it was crowded, beyond half of their own length.
   Nanos overdrawn_ns_ = 0;

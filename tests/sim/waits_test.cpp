@@ -101,6 +101,22 @@ TEST_P(Waits, ThatACutHidesAreNoCauseAfterAnotherBarrier) {
   EXPECT_THAT(record.other_causes, testing::IsEmpty());
 }
 
+// One of these cuts falls between the walk and the questions.
+TEST_P(Waits, ForPeersThatAreCutOffLastAsLongAsTheBarriers) {
+  Json calm_run = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  calm_run["delays"] = {delay("work", 2, kSettled, 40'000)};
+  const TrialOptions far{.link_ns = 500 * kMicro};
+  const double triggered_us = trigger_us(calm_run, kSettled, far);
+  for (double after_us = 39'000; after_us < 48'000; after_us += 300) {
+    Json workload = calm_run;
+    add_fault(workload, "cut", 0, triggered_us + after_us, 2e6);
+    Trial trial(workload, far);
+    trial.finish();
+    EXPECT_TRUE(blames(trial.records().at(kSettled), CauseKind::op, 2, "work")) << after_us;
+  }
+}
+
 TEST_P(Waits, OfTheWholeRunAreNoNodesInABarrierWhoseChainIsFolded) {
   Json workload = calm(R"({"nodes": 4, "steps": 3001, "groups": {"solver": [0, 0]},
     "barriers": {"step": "all", "restart": "all"}, "ops": [
