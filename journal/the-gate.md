@@ -90,3 +90,11 @@ That trial is then a miss and no wrong answer, and [the product was mended too](
 
 **A cut that took five seconds to make.** The schedules cut one sender after another, with a shell and a process for each. In `lost_root` the run timed out 4.3 s after the first was cut, and the last was cut 0.9 s later.
 The root rightly left out a host that it could still hear, and `every_lost_host_is_named` failed. All processes are now started first, and then told together. The checks and the cut's length are unchanged, and the schedule catches `hosts-beyond-a-cut-are-not-asked.patch`.
+
+## The third
+
+It took 25 minutes with warm caches, and failed three tests under AddressSanitizer. Two were old faults of the product: [a stop in the pause detector](bugs/stop-in-the-pause-detector-is-lost.md), and [a cut after a walk](bugs/cut-after-a-walk-leaves-a-delay-unknown.md).
+
+**`delayed_ranks_are_the_cause` refused a right answer.** Rank 2 was delayed by 3 ms. Rank 1, which needs nothing of it, lost its core for 3.0 ms by its own clocks, and arrived 0.2 ms later. It was charged the 2.4 ms of that which followed its halo's sending.
+The check excused a stall only if it was charged nine tenths of the delay. It now also does if the witness shows that the charged rank arrived after the delayed one and its receiver, and lost its core for that long.
+No other rank's op may have the delay, as before. The check catches `delay-is-a-far-ranks-stall.patch`.

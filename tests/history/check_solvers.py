@@ -137,6 +137,18 @@ def outdone_by_stalls(record, off_core_ns, delay_ns):
     return stalls_ns > 0.9 * delay_ns and off_core_ns[rank] > 0.9 * stalls_ns
 
 
+def outrun_by_a_stall(record, ranks, generation, slow):
+    """Whether a rank that needed nothing of the delayed one arrived after all that did, and by its
+    own clocks lost its core for what it is charged. Then the delay had slack."""
+    cause, entered = record["cause"], column(ranks, "earliest", generation)
+    # A send of one number waits for nobody, so only the halo's receiver needs the delayed rank.
+    held = slow, (slow + 1) % len(ranks)
+    held_until = max(column(ranks, "latest", generation)[rank] for rank in held)
+    return bool(cause) and cause["kind"] in ("profiler", "relay") \
+        and entered[cause["node"]] > held_until \
+        and column(ranks, "off_core_ns", generation)[cause["node"]] > 0.9 * cause["excess_ns"]
+
+
 def late_ns(ranks, generation, rank):
     """How long the rank took in the step, at most, without its wait for the halo's sender. Unlike
     time off the core, this holds a stall that counts as CPU time, and none that a wait hid."""
@@ -178,6 +190,7 @@ def delayed_ranks_are_the_cause(history):
             explained = right or max(cause["excess_ns"], listed) > 0.9 * max(delays) \
                 or not shifted and outdone_by_stalls(
                     record, column(ranks, "off_core_ns", answer.generation), max(delays)) \
+                or not shifted and outrun_by_a_stall(record, ranks, answer.generation, slow) \
                 or history.drowns(answer.key, answer.generation, max(delays)) \
                 and (not shifted or passes_for_jitter(record, slow, max(delays)))
             head_start = not explained and not shifted \
