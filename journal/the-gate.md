@@ -97,4 +97,4 @@ It took 25 minutes with warm caches, and failed three tests under AddressSanitiz
 
 **`delayed_ranks_are_the_cause` refused a right answer.** Rank 2 was delayed by 3 ms. Rank 1, which needs nothing of it, lost its core for 3.0 ms by its own clocks, and arrived 0.2 ms later. It was charged the 2.4 ms of that which followed its halo's sending.
 The check excused a stall only if it was charged nine tenths of the delay. It now also does if the witness shows that the charged rank arrived after the delayed one and its receiver, and lost its core for that long.
-No other rank's op may have the delay, as before. The check catches `delay-is-a-far-ranks-stall.patch`.
+No other rank's op may have the delay, as before. The model that checked this found that a tiny charge would pass, so the causes must also add up to nine tenths of the delay. The check catches `delay-is-a-far-ranks-stall.patch`.

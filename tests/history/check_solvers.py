@@ -144,7 +144,9 @@ def outrun_by_a_stall(record, ranks, generation, slow):
     # A send of one number waits for nobody, so only the halo's receiver needs the delayed rank.
     held = slow, (slow + 1) % len(ranks)
     held_until = max(column(ranks, "latest", generation)[rank] for rank in held)
+    delay_ns = column(ranks, "delay_ns", generation)[slow]
     return bool(cause) and cause["kind"] in ("profiler", "relay") \
+        and sum(one["excess_ns"] for one in record["causes"]) > 0.9 * delay_ns \
         and entered[cause["node"]] > held_until \
         and column(ranks, "off_core_ns", generation)[cause["node"]] > 0.9 * cause["excess_ns"]
 
