@@ -519,9 +519,11 @@ void PeerCheck::on_answer(ByteReader& in) {
   ask_about_more_links();
 }
 
-bool PeerCheck::depends_on_awaited() const {
-  return std::ranges::any_of(inquiries_, [](Inquiry inquiry) {
-    if (inquiry.awaited.empty() || inquiry.excess_ns() < kLeastJudgedNs) return false;
+bool PeerCheck::depends_on_members() const {
+  return std::ranges::any_of(inquiries_, [&](Inquiry inquiry) {
+    if (inquiry.awaited.without(members_) == inquiry.awaited ||
+        inquiry.excess_ns() < kLeastJudgedNs)
+      return false;
     inquiry.unheard.add(inquiry.awaited);
     return split_excess({.excess_ns = inquiry.excess_ns(), .peers = inquiry.peers()}).unknown_ns >
            0;

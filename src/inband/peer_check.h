@@ -40,8 +40,9 @@ class PeerCheck {
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
-  // Whether a delay would read `unknown` without the answers that are awaited.
-  [[nodiscard]] bool depends_on_awaited() const;
+  // Whether a delay would read `unknown` without the answers that are awaited, some of which are
+  // from the barrier's members.
+  [[nodiscard]] bool depends_on_members() const;
   void give_up();
   // With no time, peers count as if they had not answered.
   void set_has_time(bool has_time) { has_time_ = has_time; }

@@ -265,10 +265,10 @@ void Recorder::review_peers(LocalTime now) {
   advance();
 }
 
-// What has silenced the peers may have stopped the barrier too. Then few records wait behind this
-// one, which can have its cause once they are back, as it would if its walk had met the stall.
+// What has silenced some members may have stopped the barrier too. Then few records wait behind
+// this one, which can have its cause once they are back, as it would if its walk had met the stall.
 bool Recorder::waits_out_a_stall(LocalTime now) {
-  if (failure_ || !usual_ns_ || drafts_.empty() || !peers_.depends_on_awaited()) return false;
+  if (failure_ || !usual_ns_ || drafts_.empty() || !peers_.depends_on_members()) return false;
   const bool stands_still =
       now - drafts_.back().triggered > std::max(2 * *usual_ns_, kHurriedPeerTimeoutNs / 2);
   // The answers come a little after it has gone on.
